@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, process::Command, time::UNIX_EPOCH};
 
 const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4.tar.gz");
+const LAST_ARCHIVED_TIME: u64 = 1_799_419_776;
 
 #[derive(Deserialize)]
 struct Expected {
@@ -27,26 +28,43 @@ fn extract_archive(sandbox: &Sandbox, names: &[&str]) -> Expected {
     serde_json::from_slice(&fs::read(sandbox.get_path("expected.json")).unwrap()).unwrap()
 }
 
-fn assert_restored(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>) {
-    let url = sandbox.get_url(0);
+fn format_restore(sandbox: &Sandbox, time: u64) -> String {
     let source = format!("--source file://{}", sandbox.get_path("archive").display());
-    let output =
-        sandbox.expect_success(&format!("restore {source} --time {time} --table-suffix -{time} --endpoint {url}"));
-    assert!(output.contains(&format!("Restored {} tables", expected_tables.len())), "output={output}");
-    let mut client = Client::new(vec![url]);
+    format!("restore {source} --time {time} --table-suffix -{time} --endpoint {}", sandbox.get_url(0))
+}
+
+fn assert_tables(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>, expected_attribute: Value) {
+    let mut client = Client::new(vec![sandbox.get_url(0)]);
+    let names = client.call_operation("ListTables", &json!({})).unwrap()["TableNames"].take();
+    let is_restored = |name: &&Value| name.as_str().unwrap().ends_with(&format!("-{time}"));
+    assert_eq!(names.as_array().unwrap().iter().filter(is_restored).count(), expected_tables.len());
     for (name, expected_items) in expected_tables {
         let request = json!({ "TableName": format!("{name}-{time}"), "ConsistentRead": true });
         assert_eq!(client.call_operation("Scan", &request).unwrap()["Items"], *expected_items, "table={name}");
     }
     let description = client.call_operation("DescribeTimeToLive", &json!({ "TableName": format!("sessions-{time}") }));
-    assert_eq!(description.unwrap()["TimeToLiveDescription"]["AttributeName"], "expiry");
+    assert_eq!(description.unwrap()["TimeToLiveDescription"]["AttributeName"], expected_attribute);
+}
+
+fn assert_restored(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>) {
+    let output = sandbox.expect_success(&format_restore(sandbox, time));
+    assert!(output.contains(&format!("Restored {} tables", expected_tables.len())), "output={output}");
+    assert_tables(sandbox, time, expected_tables, json!("expiry"));
+}
+
+/// The last manifest is the first with the time to live, and has only the settings of its last second.
+fn assert_archived_seconds(sandbox: &Sandbox, expected: &Expected) {
+    assert_restored(sandbox, LAST_ARCHIVED_TIME, &expected.archived_tables);
+    let problem = r#"tables=["sessions"], are restored without their time to live"#;
+    sandbox.expect_failure(&format_restore(sandbox, expected.archived_time), problem);
+    assert_tables(sandbox, expected.archived_time, &expected.archived_tables, Value::Null);
 }
 
 #[test]
 fn test_new_cluster_restores_the_backup_of_the_last_release() {
     let cluster = Cluster::start_default();
     let expected = extract_archive(&cluster.sandbox, &["archive", "expected.json"]);
-    assert_restored(&cluster.sandbox, expected.archived_time, &expected.archived_tables);
+    assert_archived_seconds(&cluster.sandbox, &expected);
 }
 
 #[test]
@@ -76,6 +94,6 @@ fn test_running_backup_continues_after_the_upgrade() {
     wait_until("the tables are scanned again", || count_bases() == 2);
     wait_until_archived();
     assert_restored(&sandbox, wait_until_archived(), &expected.final_tables);
-    assert_restored(&sandbox, expected.archived_time, &expected.archived_tables);
+    assert_archived_seconds(&sandbox, &expected);
     assert_eq!(fs::read_dir(sandbox.get_path("archive/manifests")).unwrap().count(), 1);
 }
