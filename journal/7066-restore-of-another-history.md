@@ -4,10 +4,14 @@
 
 **Cause.** Both histories had the same stored state, and so extended one chain of manifests. A restore takes the greatest name.
 
-**Fix.** A coordinator saves the state before its first manifest, so its predecessors can leave only the next number. It lists the later manifests at its start and after every six. If they have stopped growing at its start, it continues under a higher name with a new base; otherwise it pauses and reports that. A copy that starts first finds no such manifest, so a cluster also pauses when no node runs at a stored peer address. `backup start` confirms the cluster.
+**Fix.** A coordinator saves the state before its first manifest, so its predecessors can leave only the next number. It lists the later manifests at its start and after every six. The state also has the addresses of some nodes, and the inode and birth time of their data directories.
 
-A copy with the same addresses that starts while the original is down cannot be told from a restart. It takes the backup, and the original pauses and says so when it returns.
+A cluster at new addresses pauses until `backup start`. One that finds later manifests, or only other directories at the same addresses, watches the destination for 20 s. If that grows, it pauses. Otherwise it continues under a higher name, so it neither extends nor deletes the old objects. Until `backup start` is repeated, its status and every restore of its seconds warn that it may be a copy. For a second that two histories have, a restore prefers the confirmed one, and exits with 1 if that does not decide.
 
-**Cost.** After all nodes have moved at once, the backup waits for `backup start`. After a rollback it waits 20 s and scans again.
+The new chain starts at the cluster's own last manifest, unless its disks are older than that chain and may be from different moments. That manifest and its base must exist, and every group must accept its position. The first fix always began with a new base, so `backup start` on a paused original lost the paused seconds.
+
+**Open.** A block-level copy at the same addresses, started while the original is down, has the same bytes, inodes and messages as the restarted original, so no code can treat the two differently. It continues the backup and its retention. The original's seconds stay restorable for that period, and the original reports the other writer when it returns. A test of this case would be a test of a plain restart, so it has none.
+
+**Cost.** After all nodes have moved to new addresses at once, the backup waits for `backup start`. After a rollback, or a move of all directories at once, it waits 20 s and scans again, and the old objects stay until the operator deletes them.
 
 **Test.** `histories.rs` in `crates/sim/src/backup/tests/`.

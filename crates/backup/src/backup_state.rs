@@ -2,8 +2,10 @@
 //! of their own, so that neither interrupts the other.
 
 use crate::gaps::Gap;
+use crate::identities::NodeIdentity;
 use crate::manifest::{ObjectNames, Point, parse_name_numbers};
 use crate::retention::RetainedBase;
+use crate::scan_progress::ScanState;
 use crate::state::load_state;
 use crate::{Host, Location, Result};
 use coppicedb_model::TableId;
@@ -38,6 +40,12 @@ pub(crate) struct Backup {
     pub checked_start_id: u64,
     /// The addresses of some nodes of the cluster that owns the backup.
     pub peer_addresses: Vec<PeerAddress>,
+    /// Those of some of its nodes, the latest last.
+    pub identities: Vec<NodeIdentity>,
+    /// See [`crate::manifest::Header::is_unconfirmed`].
+    pub is_unconfirmed: bool,
+    /// The scan that gives the next base.
+    pub scan: Option<ScanState>,
     /// Another cluster was found to write to the destination.
     pub has_other_writer: bool,
     pub manifest_name: Option<String>,

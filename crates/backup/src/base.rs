@@ -2,9 +2,10 @@
 //! was read, and a restore applies only the later changes to it.
 
 use crate::block::{Block, RangeBlock};
-use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups};
+use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups, wait_for_map};
 use crate::loading::parse_job_id;
 use crate::manifest::{Base, ObjectNames};
+use crate::scan_progress::{ScanState, ScanStep, ScanSteps};
 use crate::task::{Task, retry_task};
 use crate::tokens::ScanTokensTask;
 use crate::{Archive, Host, Location, Result};
@@ -16,7 +17,7 @@ use coppicedb_protocol::{
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{sync::Arc, time::Duration};
+use std::{rc::Rc, sync::Arc, time::Duration};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanTask {
@@ -109,49 +110,99 @@ fn iterate_scanned_tables(map: &ClusterMap) -> impl Iterator<Item = &Arc<TableRe
     map.iterate_user_tables().chain(hidden_tables)
 }
 
-/// Scans the tables of `map`, and returns their base with the segments of the tokens. The manifest of `names` must not
-/// have been started.
+/// Returns the parts of `range` that are outside `scanned`, which has the end of each of some disjoint ranges by its start.
+fn subtract_ranges(mut range: KeyRange, scanned: &BTreeMap<Key, Key>) -> Vec<KeyRange> {
+    let first_start = scanned.range::<Key, _>(..=&range.start).next_back().map_or(&range.start, |(start, _)| start);
+    let mut parts = Vec::new();
+    for (start, end) in scanned.range(first_start.clone()..range.end.clone()) {
+        parts.push(KeyRange { start: range.start.clone(), end: start.clone() });
+        range.start = range.start.max(end.clone());
+    }
+    parts.into_iter().chain([range]).filter(|part| part.start < part.end).collect()
+}
+
+/// Runs the tasks of `scan` that its stored steps lack, and returns its base with the segments of the tokens. The manifest
+/// of `names` must not have been started before the scan. `steps` must be empty, and receives all steps.
 pub(crate) async fn scan_base(
     host: &impl Host,
     location: Location,
     names: ObjectNames,
     epoch: TableId,
-    map: Arc<ClusterMap>,
-    started_unix_seconds: u64,
+    scan: ScanState,
+    steps: Rc<ScanSteps>,
 ) -> Result<(Base, Vec<Block>)> {
-    let scan_tokens = async |group_id| {
-        let task = Task::ScanTokens(ScanTokensTask { names: names.clone(), epoch, group_id });
-        retry_task::<Vec<Block>>(host, &location, group_id, &task).await
-    };
-    let token_segments = try_join_all(list_data_groups(&map).into_iter().map(scan_tokens)).await?.concat();
-    let mut table_ids = iterate_scanned_tables(&map).map(|table| table.id).collect();
-    let scan_group = async |(group_id, ranges): (GroupId, Vec<KeyRange>)| {
-        let mut results: Vec<ScanResult> = Vec::new();
-        for range in ranges {
-            let task = Task::Scan(ScanTask { names: names.clone(), epoch, range });
-            results.push(retry_task(host, &location, group_id, &task).await?);
-        }
-        Ok(results)
-    };
-    let results = try_join_all(plan_ranges(host, &map, &table_ids).await?.into_iter().map(scan_group)).await?;
-    let mut files = Vec::new();
-    let mut last_sequence = Timestamp::default();
-    for result in results.into_iter().flatten() {
-        files.extend(result.files);
-        last_sequence = last_sequence.max(result.last_sequence);
-        if let Some(table_id) = result.deleted_table_id {
-            table_ids.remove(&table_id);
+    let archive = host.open_archive(&location)?;
+    let stored_steps = scan.read_steps(&archive).await?;
+    let map = wait_for_map(host, |map| map.next_table_id >= scan.next_table_id).await?;
+    let mut group_ids: BTreeSet<_> = list_data_groups(&map).into_iter().collect();
+    let mut scanned = BTreeMap::new();
+    for step in &stored_steps {
+        match step {
+            ScanStep::Tokens(group_id, _) => _ = group_ids.remove(group_id),
+            ScanStep::Range(range, _) => _ = scanned.insert(range.start.clone(), range.end.clone()),
         }
     }
-    let index_name = names.generate_data_name(host, "index");
+    steps.replace(stored_steps);
+    let scan_tokens = async |group_id| -> Result<()> {
+        let task = Task::ScanTokens(ScanTokensTask { names: names.clone(), epoch, group_id });
+        let segments = retry_task(host, &location, group_id, &task).await?;
+        steps.borrow_mut().push(ScanStep::Tokens(group_id, segments));
+        Ok(())
+    };
+    try_join_all(group_ids.into_iter().map(scan_tokens)).await?;
+    let mut table_ids =
+        iterate_scanned_tables(&map).map(|table| table.id).filter(|&id| id < scan.next_table_id).collect();
+    let scan_group = async |(group_id, ranges): (GroupId, Vec<KeyRange>)| -> Result<()> {
+        for range in ranges.into_iter().flat_map(|range| subtract_ranges(range, &scanned)) {
+            let task = Task::Scan(ScanTask { names: names.clone(), epoch, range: range.clone() });
+            let result = retry_task(host, &location, group_id, &task).await?;
+            steps.borrow_mut().push(ScanStep::Range(range, result));
+        }
+        Ok(())
+    };
+    try_join_all(plan_ranges(host, &map, &table_ids).await?.into_iter().map(scan_group)).await?;
+    let (mut files, mut token_segments) = (Vec::new(), Vec::new());
+    let mut last_sequence = Timestamp::default();
+    for step in steps.borrow().iter() {
+        match step {
+            ScanStep::Tokens(_, segments) => token_segments.extend_from_slice(segments),
+            ScanStep::Range(_, result) => {
+                files.extend_from_slice(&result.files);
+                last_sequence = last_sequence.max(result.last_sequence);
+                if let Some(table_id) = result.deleted_table_id {
+                    table_ids.remove(&table_id);
+                }
+            }
+        }
+    }
     let base = Base {
-        index: Block::write_object(&host.open_archive(&location)?, &index_name, encode(&files)).await?,
-        first_manifest_number: names.manifest_number,
-        started_unix_seconds,
+        index: Block::write_object(&archive, &names.generate_data_name(host, "index"), encode(&files)).await?,
+        first_manifest_number: scan.first_manifest_number,
+        started_unix_seconds: scan.started_unix_seconds,
         last_sequence,
         size_bytes: files.iter().map(|file| file.block.size_bytes).sum(),
         table_ids,
-        next_table_id: map.next_table_id,
+        next_table_id: scan.next_table_id,
     };
     Ok((base, token_segments))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_only_the_unscanned_parts_of_a_range_remain() {
+        let build_key = |byte: u8| Key::copy_from_slice(&[byte]);
+        let scanned = [(1, 3), (5, 6), (6, 7), (9, 12)].map(|(start, end)| (build_key(start), build_key(end))).into();
+        for (start, end, expected) in [
+            (0, 13, vec![(0, 1), (3, 5), (7, 9), (12, 13)]),
+            (2, 10, vec![(3, 5), (7, 9)]),
+            (5, 7, vec![]),
+            (4, 5, vec![(4, 5)]),
+        ] {
+            let parts = subtract_ranges(KeyRange { start: build_key(start), end: build_key(end) }, &scanned);
+            assert_eq!(Vec::from_iter(parts.iter().map(|part| (part.start[0], part.end[0]))), expected);
+        }
+    }
 }

@@ -7,7 +7,7 @@ use coppicedb_protocol::{
     ClientResponse, ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse, TableChange,
     TableRecord, TableSettings, Timestamp,
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const MAX_TRY_COUNT: u32 = 10;
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -159,6 +159,15 @@ pub(crate) async fn wait_for_map(host: &impl Host, condition: impl Fn(&ClusterMa
         host.sleep(MAP_POLL_INTERVAL).await;
     }
     Err(BackupError::Transient(format!("the node's cluster map is still outdated after timeout={MAP_TIMEOUT:?}")))
+}
+
+/// Returns up to `max_count` data groups, no two of which have their leaders in one process.
+pub(crate) fn list_groups_of_distinct_leaders(map: &ClusterMap, max_count: usize) -> Vec<GroupId> {
+    let mut process_ids = BTreeSet::new();
+    let groups = map.iterate_active_data_groups().filter(|group| {
+        process_ids.insert(group.members.first().and_then(|id| map.nodes.get(id)).map(|node| node.process_id))
+    });
+    groups.take(max_count).map(|group| group.id).collect()
 }
 
 pub(crate) fn list_data_groups(map: &ClusterMap) -> Vec<GroupId> {

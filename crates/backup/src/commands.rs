@@ -4,7 +4,8 @@ use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settin
 use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::list_data_files;
 use crate::gaps::{Gap, GapCause};
-use crate::history::{create_marker, list_own_markers, list_peer_addresses};
+use crate::history::{create_marker, list_own_markers};
+use crate::identities::list_peer_addresses;
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::loading::{NewTable, create_existence_error};
 use crate::replay::ArchivedPoint;
@@ -97,6 +98,9 @@ pub struct BackupStatus {
     pub problem: Option<String>,
     /// Why the objects before the retention period are not being deleted.
     pub deletion_problem: Option<String>,
+    /// The cluster has started from copied or rolled-back disks, and `backup start` has not been repeated since.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
 }
 
 /// The state of the latest job.
@@ -217,6 +221,7 @@ async fn describe_backup(host: &impl Host) -> Result<Response> {
         retention_seconds: Some(backup.retention_seconds),
         problem,
         deletion_problem: backup.deletion_problem,
+        is_unconfirmed: backup.is_unconfirmed,
     }))
 }
 

@@ -7,19 +7,18 @@
 //! at most manifests with the next number, and a verdict about a successor's manifests is never saved.
 
 use crate::backup_state::Backup;
-use crate::cluster::list_data_groups;
-use crate::manifest::{MANIFEST_DIRECTORY, MARKER_DIRECTORY, ObjectNames, parse_name_numbers};
-use crate::task::{Task, run_task};
+use crate::cluster::call_archive;
+use crate::identities::{NodeChange, list_peer_addresses};
+use crate::manifest::{MANIFEST_DIRECTORY, MARKER_DIRECTORY, Manifest, ObjectNames, parse_name_numbers};
 use crate::{Archive, BackupError, Host, Result};
-use coppicedb_protocol::{NodeState, PeerAddress};
-use futures_util::future::join_all;
+use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogPosition};
+use futures_util::future::try_join_all;
 use std::collections::BTreeSet;
 
 /// The manifests between two checks.
 const CHECK_INTERVAL_MANIFEST_COUNT: u64 = 6;
 /// Another history is abandoned if it adds no manifest within this many round intervals.
 const OBSERVED_ROUND_COUNT: u32 = 4;
-const MAX_ADDRESS_COUNT: usize = 32;
 const REMEDY: &str =
     "on a copy of a cluster run `coppice backup stop`, and on the original repeat `coppice backup start`";
 
@@ -46,28 +45,6 @@ pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url:
     let names = ObjectNames { backup_name, manifest_number: 0 };
     archive.put_object(&names.get_marker_name(), "CoppiceDB backup\n".into()).await?;
     Ok(names.backup_name)
-}
-
-pub(crate) fn list_peer_addresses(host: &impl Host) -> Vec<PeerAddress> {
-    let map = host.get_map();
-    let nodes = map.nodes.values().filter(|node| node.shard_index == 0 && node.state != NodeState::Removed);
-    let addresses = nodes.filter(|node| !node.is_gateway_only).map(|node| node.peer_address.clone());
-    addresses.take(MAX_ADDRESS_COUNT).chain([host.get_peer_address()]).collect()
-}
-
-/// Fails unless a node runs at one of the backup's addresses. The map cannot tell, since a copy starts with the old one.
-async fn check_addresses(host: &impl Host, backup: &Backup) -> Result<()> {
-    let is_known = |address: &PeerAddress| backup.peer_addresses.contains(address);
-    if backup.peer_addresses.is_empty() || is_known(&host.get_peer_address()) {
-        return Ok(());
-    }
-    let read_address = |group_id| run_task::<PeerAddress>(host, &backup.destination, group_id, &Task::ReadAddress);
-    let results = join_all(list_data_groups(&host.get_map()).into_iter().map(read_address)).await;
-    if results.iter().flatten().any(is_known) {
-        return Ok(());
-    }
-    results.into_iter().try_for_each(|result| result.map(drop))?;
-    Err(BackupError::Permanent(format!("all nodes have new peer addresses, so this cluster may be a copy; {REMEDY}")))
 }
 
 /// What a coordinator does after a check.
@@ -101,13 +78,13 @@ impl HistoryGuard {
         self.own_names.insert(name);
     }
 
-    /// Returns the greatest name of the manifests that another coordinator has added to this backup or a later one.
-    async fn find_foreign_manifest(&self, host: &impl Host, backup: &Backup) -> Result<Option<String>> {
+    /// Returns the names of the manifests that another coordinator has added to this backup or a later one.
+    async fn list_foreign_manifests(&self, host: &impl Host, backup: &Backup) -> Result<BTreeSet<String>> {
         let first_name = backup.get_names(self.checked_number + 1).get_manifest_prefix();
         let archive = host.open_archive(&backup.destination)?;
         let objects = archive.list_objects_after(MANIFEST_DIRECTORY, &first_name).await?;
         let names = objects.into_iter().map(|object| object.name);
-        Ok(names.filter(|name| name.contains(&format_cluster_name(host)) && !self.own_names.contains(name)).max())
+        Ok(names.filter(|name| name.contains(&format_cluster_name(host)) && !self.own_names.contains(name)).collect())
     }
 
     /// Precedes each round. Fails while the backup must not advance.
@@ -116,16 +93,25 @@ impl HistoryGuard {
         if backup.has_other_writer && !is_confirmed {
             return Err(BackupError::Permanent(format!("another cluster writes to this backup; {REMEDY}")));
         }
-        if !self.is_verified && !is_confirmed {
-            check_addresses(host, backup).await?;
+        let change =
+            if self.is_verified || is_confirmed { NodeChange::Unchanged } else { backup.compare_nodes(host).await? };
+        if change == NodeChange::NewAddresses {
+            let message = format!("all nodes have new peer addresses, so this cluster may be a copy; {REMEDY}");
+            return Err(BackupError::Permanent(message));
         }
         let number = backup.get_manifest_number();
         let mut verdict = Verdict::Continue;
         if !self.is_verified || is_confirmed || number >= self.checked_number + CHECK_INTERVAL_MANIFEST_COUNT {
-            if let Some(foreign_name) = self.find_foreign_manifest(host, backup).await? {
-                tracing::warn!(foreign_name, "the destination has a manifest of another history of this cluster");
+            let foreign_names = self.list_foreign_manifests(host, backup).await?;
+            if !foreign_names.is_empty() || change == NodeChange::NewDirectories {
+                let foreign_name = foreign_names.last();
+                tracing::warn!(foreign_name, "another history of this cluster has written to the backup, or still may");
                 if is_confirmed || (!self.is_verified && self.is_abandoned(host, backup, foreign_name).await?) {
-                    start_new_chain(host, backup).await?;
+                    // Disks that are older than their own chain may be from different moments.
+                    let is_original = (is_confirmed && backup.has_other_writer)
+                        || !foreign_names.iter().any(|name| name.contains(&backup.name));
+                    start_new_chain(host, backup, is_original && is_log_continuous(host, backup).await?).await?;
+                    backup.is_unconfirmed = true;
                 } else {
                     backup.has_other_writer = true;
                 }
@@ -136,31 +122,56 @@ impl HistoryGuard {
                 self.checked_number = self.checked_number.max(number);
                 self.own_names.retain(|name| parse_name_numbers(name).next() > Some(self.checked_number));
             }
+            backup.is_unconfirmed &= !is_confirmed;
             backup.checked_start_id = backup.start_id;
+            backup.refresh_identities(host).await;
         }
         backup.peer_addresses = list_peer_addresses(host);
         Ok(verdict)
     }
 
-    async fn is_abandoned(&self, host: &impl Host, backup: &Backup, foreign_name: String) -> Result<bool> {
+    async fn is_abandoned(&self, host: &impl Host, backup: &Backup, foreign_name: Option<&String>) -> Result<bool> {
         host.sleep(host.get_config().round_interval * OBSERVED_ROUND_COUNT).await;
-        Ok(self.find_foreign_manifest(host, backup).await? == Some(foreign_name))
+        Ok(self.list_foreign_manifests(host, backup).await?.last() == foreign_name)
     }
 }
 
-/// Continues under a new name and from a new base. The times of the old name stay restorable.
-async fn start_new_chain(host: &impl Host, backup: &mut Backup) -> Result<()> {
+/// Returns whether the backup's last manifest and its base still exist, and every group's log continues from it.
+async fn is_log_continuous(host: &impl Host, backup: &Backup) -> Result<bool> {
+    let archive = host.open_archive(&backup.destination)?;
+    let check_position = async |(group_id, position): (GroupId, LogPosition)| {
+        let request = ArchiveRequest::Mark { epoch: backup.epoch, archived: Some(position) };
+        let response = call_archive(host, Some(group_id), request).await?;
+        Ok(matches!(response, Some(ArchiveResponse::Mark(mark)) if mark.end.logged_bytes >= position.logged_bytes))
+    };
+    let check_manifest = async {
+        let Some(name) = &backup.manifest_name else { return Ok(false) };
+        let Manifest { base: Some(base), positions, .. } = Manifest::read_object(&archive, name).await? else {
+            return Ok(false);
+        };
+        archive.get_object(&base.index.object_name, Some(0..1)).await?;
+        Ok(try_join_all(positions.into_iter().map(check_position))
+            .await?
+            .into_iter()
+            .all(|is_continuous| is_continuous))
+    };
+    match check_manifest.await {
+        Err(BackupError::Permanent(_)) => Ok(false),
+        result => result,
+    }
+}
+
+/// Continues under a new name, so that the objects of the old one are neither extended nor deleted. The new chain starts
+/// at the last manifest if `keeps_manifests` is set, which makes the pending points restorable, and else at a new base.
+async fn start_new_chain(host: &impl Host, backup: &mut Backup, keeps_manifests: bool) -> Result<()> {
     let name = create_marker(host, &host.open_archive(&backup.destination)?, &backup.destination.url).await?;
-    let Backup { epoch, destination, retention_seconds, start_id, round_timestamp, .. } = std::mem::take(backup);
-    *backup = Backup {
-        name,
-        epoch,
-        destination,
-        retention_seconds,
-        start_id,
-        round_timestamp,
-        has_logged_all_loads: true,
-        ..Backup::default()
+    let previous = std::mem::take(backup);
+    *backup = if keeps_manifests {
+        Backup { name, has_other_writer: false, scan: None, ..previous }
+    } else {
+        let Backup { epoch, destination, retention_seconds, start_id, round_timestamp, .. } = previous;
+        let backup = Backup { has_logged_all_loads: true, ..Backup::default() };
+        Backup { name, epoch, destination, retention_seconds, start_id, round_timestamp, ..backup }
     };
     Ok(())
 }

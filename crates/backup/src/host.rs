@@ -123,6 +123,9 @@ pub trait Host {
     /// Returns the address that the node's process advertises now, which its map may not have yet.
     fn get_peer_address(&self) -> PeerAddress;
 
+    /// Returns a value that a copy of the files of the node's data directory does not have.
+    fn get_directory_id(&self) -> u64;
+
     /// Returns the node's copy of the cluster map.
     fn get_map(&self) -> Arc<ClusterMap>;
 

@@ -227,25 +227,33 @@ pub(crate) async fn read_manifest_chain(
 ) -> Result<(Base, Vec<Block>)> {
     let mut manifest = ChainLink::read_object(archive, name).await?;
     let base = manifest.base.take().expect("a manifest with a point has a base");
-    // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
-    let numbers = base.first_manifest_number..manifest.number;
-    let mut objects = archive.list_objects(name.rsplit_once('/').unwrap_or_default().0).await?;
-    objects.retain(|object| parse_name_numbers(&object.name).next().is_some_and(|number| numbers.contains(&number)));
-    objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
-    let max_size_bytes = objects.iter().map(|object| object.size_bytes).fold(1, Ord::max);
-    let read_ahead_count = (host.get_config().get_task_bytes() / max_size_bytes).clamp(1, MAX_READ_AHEAD_COUNT);
-    let read_link = async |object: ObjectInfo| (ChainLink::read_object(archive, &object.name).await, object.name);
-    let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
     let mut segments = std::mem::take(&mut manifest.segments);
-    let mut needs_previous = |manifest: &ChainLink| {
+    let mut take_previous_name = |manifest: &mut ChainLink| {
         let min_sequence = find_min_sequence(&manifest.points);
-        manifest.number > base.first_manifest_number
-            && manifest.positions.values().any(|position| position.sequence >= min_sequence)
+        let needs_previous = manifest.number > base.first_manifest_number
+            && manifest.positions.values().any(|position| position.sequence >= min_sequence);
+        manifest.previous_name.take().filter(|_| needs_previous)
     };
-    while let Some(name) = needs_previous(&manifest).then(|| manifest.previous_name.take()).flatten() {
-        let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
-        manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
-        segments.append(&mut manifest.segments);
+    let mut next_name = take_previous_name(&mut manifest);
+    // A chain continues in another directory where its backup has changed its name.
+    while let Some(name) = &next_name {
+        let directory = name.rsplit_once('/').unwrap_or_default().0.to_owned();
+        // A day has 17,000 manifests, so those of a listing are read ahead. It also has those of deposed coordinators.
+        let numbers = base.first_manifest_number..manifest.number;
+        let mut objects = archive.list_objects(&directory).await?;
+        objects
+            .retain(|object| parse_name_numbers(&object.name).next().is_some_and(|number| numbers.contains(&number)));
+        objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
+        let max_size_bytes = objects.iter().map(|object| object.size_bytes).fold(1, Ord::max);
+        let read_ahead_count = (host.get_config().get_task_bytes() / max_size_bytes).clamp(1, MAX_READ_AHEAD_COUNT);
+        let read_link = async |object: ObjectInfo| (ChainLink::read_object(archive, &object.name).await, object.name);
+        let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
+        while let Some(name) = next_name.take_if(|name| name.starts_with(&directory)) {
+            let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
+            manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
+            segments.append(&mut manifest.segments);
+            next_name = take_previous_name(&mut manifest);
+        }
     }
     Ok((base, segments))
 }

@@ -6,7 +6,7 @@
 //! its timestamp and its tables, either within that second or later without any change in between.
 
 use crate::clock::{AgreedClock, compute_delay};
-use crate::cluster::{call_archive, fetch_current_map, read_timestamp};
+use crate::cluster::{call_archive, fetch_current_map, list_groups_of_distinct_leaders, read_timestamp};
 use crate::coordinator::find_controller_rank;
 use crate::manifest::Point;
 use crate::{Host, Result};
@@ -14,7 +14,7 @@ use coppicedb_model::TableId;
 use coppicedb_protocol::{ArchiveRequest, BACKUP_TABLE_NAME, ClusterMap, TableRecord, Timestamp, is_valid_table_name};
 use futures_util::future::{join, ready, select_ok};
 use futures_util::{StreamExt, stream};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 /// The seconds that can become restorable after the coordinator could not store its samples.
@@ -67,13 +67,9 @@ fn extract_tables(map: &ClusterMap, previous: &Tables) -> Tables {
 
 /// Advances the node's hybrid clock to that of a leader which has a quorum.
 async fn ping_leaders(host: &impl Host) -> Result<()> {
-    let map = host.get_map();
-    let mut process_ids = BTreeSet::new();
-    let groups = map.iterate_active_data_groups().filter(|group| {
-        process_ids.insert(group.members.first().and_then(|id| map.nodes.get(id)).map(|node| node.process_id))
-    });
+    let group_ids = list_groups_of_distinct_leaders(&host.get_map(), PINGED_GROUP_COUNT);
     let ping_group = |group_id| Box::pin(call_archive(host, Some(group_id), ArchiveRequest::Ping));
-    let pings: Vec<_> = groups.take(PINGED_GROUP_COUNT).map(|group| ping_group(group.id)).collect();
+    let pings: Vec<_> = group_ids.into_iter().map(ping_group).collect();
     if pings.is_empty() { Ok(()) } else { select_ok(pings).await.map(drop) }
 }
 

@@ -18,6 +18,7 @@ use crate::manifest::{Base, Manifest};
 use crate::point_log::{is_later_point, run_point_log};
 use crate::points::{Sample, Samples};
 use crate::retention::{RetainedBase, record_base};
+use crate::scan_progress::{ScanState, ScanSteps};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
 use crate::table_times::record_table_times;
@@ -29,7 +30,7 @@ use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogMark, LogP
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, join, join_all, select};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+use std::{future::poll_fn, pin::pin, rc::Rc, task::Poll, time::Duration};
 
 /// A new base starts when the log exceeds the last base's size, and this many objects.
 const MIN_LOG_OBJECT_COUNT: u64 = 64;
@@ -84,6 +85,7 @@ struct Archiver<'a, H: Host> {
     /// The points of the replicated log.
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
+    scan_steps: Rc<ScanSteps>,
     deletion: RefCell<BackgroundWork<'a, u64>>,
     /// The last round archived a backlogged log.
     is_backlogged: Cell<bool>,
@@ -96,6 +98,7 @@ pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: Store
         host,
         pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
+        scan_steps: Rc::default(),
         deletion: RefCell::new(BackgroundWork::IDLE),
         is_backlogged: Cell::new(false),
     };
@@ -232,7 +235,7 @@ impl<H: Host> Archiver<'_, H> {
             if manifest.positions.insert(group_id, mark.end).unwrap_or_default().gap_count != mark.end.gap_count {
                 tracing::warn!(%group_id, "a change log overflowed, so the backup has a gap until its next base");
                 backup.has_dropped_changes = true;
-                (manifest.base, backup.base_timestamp) = (None, None);
+                (manifest.base, backup.base_timestamp, backup.scan) = (None, None, None);
                 self.base_scan.replace(BackgroundWork::IDLE);
             }
             manifest.log_bytes += segments.iter().map(|segment| segment.size_bytes).sum::<u64>();
@@ -261,35 +264,45 @@ impl<H: Host> Archiver<'_, H> {
         let manifest_name = manifest.generate_name(self.host, &names);
         history.record_manifest(manifest_name.clone());
         names.check_marker(&archive).await?;
+        if let Some(scan) = &mut backup.scan {
+            scan.write_steps(self.host, &archive, &names, &self.scan_steps).await?;
+        }
+        manifest.header.get_or_insert_default().is_unconfirmed = backup.is_unconfirmed;
         manifest.write_object(&archive, &manifest_name).await?;
         backup.manifest_name = Some(manifest_name);
         record_table_times(self.host, backup, &manifest, &unlogged_ids).await?;
         let unix_seconds = last_point.map_or(self.host.read_wall_clock().as_secs(), |point| point.unix_seconds);
         let lacks_table =
             |base| map.iterate_user_tables().any(|table| !is_table_covered(base, table.id, &unlogged_ids));
-        if is_complete
-            && self.base_scan.borrow().is_idle()
-            && manifest
-                .base
-                .as_ref()
-                .is_none_or(|base| lacks_table(base) || self.is_outdated(base, &manifest, backup, unix_seconds))
-        {
+        let needs_base = |base| lacks_table(base) || self.is_outdated(base, &manifest, backup, unix_seconds);
+        if is_complete && backup.scan.is_none() && manifest.base.as_ref().is_none_or(needs_base) {
             // This round's manifest may yet lose to another coordinator's, but then this coordinator ends.
-            let names = backup.get_names(manifest.number + 1);
-            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, map, unix_seconds);
+            backup.scan = Some(ScanState {
+                first_manifest_number: manifest.number + 1,
+                started_unix_seconds: unix_seconds,
+                next_table_id: map.next_table_id,
+                step_blocks: Vec::new(),
+            });
+        }
+        if let Some(scan) = backup.scan.clone().filter(|_| is_complete && self.base_scan.borrow().is_idle()) {
+            self.scan_steps.take();
+            let (names, steps) = (backup.get_names(scan.first_manifest_number), Rc::clone(&self.scan_steps));
+            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, scan, steps);
             self.base_scan.borrow_mut().future = Some(scan.boxed_local());
         }
         Ok(manifest.positions)
     }
 
     /// Replaces the base by a completed scan, unless points that only the old one can restore are still to come.
-    fn adopt_base(&self, manifest: &mut Manifest, backup: &Backup) -> Result<()> {
+    fn adopt_base(&self, manifest: &mut Manifest, backup: &mut Backup) -> Result<()> {
         let published = backup.latest_point.map(|point| point.timestamp);
         let is_due = |result: &mut Result<(Base, _)>| {
             manifest.base.is_none()
                 || result.as_ref().ok().is_none_or(|(base, _)| Some(base.last_sequence) <= published)
         };
         if let Some(result) = self.base_scan.borrow_mut().result.take_if(is_due) {
+            // After a transient failure, the scan continues from its stored steps.
+            backup.scan.take_if(|_| !matches!(result, Err(BackupError::Transient(_))));
             let (base, token_segments) = result?;
             manifest.base = Some(base);
             manifest.segments.extend(token_segments);
@@ -347,5 +360,6 @@ impl<H: Host> Archiver<'_, H> {
         let min_log_bytes = MIN_LOG_OBJECT_COUNT * self.host.get_config().object_bytes as u64;
         manifest.log_bytes > base.size_bytes.max(min_log_bytes)
             || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
+            || !base.index.object_name.contains(&backup.name)
     }
 }

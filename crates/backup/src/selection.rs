@@ -112,8 +112,8 @@ impl Selection {
         }
         if self.is_unconfirmed() {
             self.caveats.warnings.push(
-                "this is the state of a cluster that had started from copied or rolled-back disks, and on which nobody \
-                 had repeated `coppice backup start`; the earlier history is restorable with --time"
+                "this history began after disks were copied or rolled back, and nobody had confirmed it with `coppice \
+                 backup start`, so it may be that of a copy; the earlier history is restorable with --time"
                     .into(),
             );
         }

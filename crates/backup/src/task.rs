@@ -5,6 +5,7 @@
 
 use crate::cluster::{call_group, compute_backoff, create_response_error, list_data_groups};
 use crate::dynamodb_format::ImportFileTask;
+use crate::identities::NodeIdentity;
 use crate::replay::MergeTask;
 use crate::sorting::SortTask;
 use crate::tokens::{RestoreTokensTask, ScanTokensTask};
@@ -35,8 +36,8 @@ pub(crate) enum Task {
     ImportFile(ImportFileTask),
     /// Reads this object, which shows that the node shares the location.
     Probe(String),
-    /// Returns [`Host::get_peer_address`].
-    ReadAddress,
+    /// Returns the node's [`NodeIdentity`].
+    ReadIdentity,
 }
 
 async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
@@ -51,7 +52,7 @@ async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
         Task::Merge(task) => encode(&task.merge_range(host, archive).await?),
         Task::ImportFile(task) => encode(&task.import_file(host, archive).await?),
         Task::Probe(object_name) => encode(&crate::Archive::get_object(archive, &object_name, None).await.map(drop)?),
-        Task::ReadAddress => encode(&host.get_peer_address()),
+        Task::ReadIdentity => encode(&NodeIdentity::from_host(host)),
     })
 }
 

@@ -45,5 +45,9 @@ pub fn format_backup_status(status: &BackupStatus) -> String {
     if let Some(problem) = status.deletion_problem.as_ref().filter(|_| status.is_running) {
         text += &format!("WARNING: the expired objects of the backup are not deleted: {problem}\n");
     }
+    if status.is_unconfirmed && status.is_running {
+        text += "WARNING: the backup has started a new history, because disks were copied or rolled back; on a copy of a \
+                 cluster run `coppice backup stop`, and otherwise repeat `coppice backup start`\n";
+    }
     text
 }

@@ -6,11 +6,18 @@ use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Resp
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, TableRecord};
-use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
+use std::{io, os::unix::fs::MetadataExt, path::Path, sync::Arc};
 
 /// Reports that include the backup's state must not wait for a group without a quorum.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns a value that stays when the directory `path` is renamed or mounted again, and differs in a copy of it.
+pub fn read_directory_id(path: &Path) -> io::Result<u64> {
+    let metadata = path.metadata()?;
+    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    Ok(metadata.ino().rotate_left(32) ^ created.as_nanos() as u64)
+}
 
 pub struct BackupHost<'a>(pub &'a NodeBackend);
 
@@ -49,6 +56,10 @@ impl Host for BackupHost<'_> {
 
     fn get_peer_address(&self) -> PeerAddress {
         self.0.get_shared_state().peer_address.clone()
+    }
+
+    fn get_directory_id(&self) -> u64 {
+        self.0.get_shared_state().directory_id
     }
 
     fn get_map(&self) -> Arc<ClusterMap> {

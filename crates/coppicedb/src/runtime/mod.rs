@@ -96,7 +96,10 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
     let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6, &disk_budget)?;
 
-    let shared = Arc::new(SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone()));
+    let directory_id = backup::read_directory_id(&options.data_dir)
+        .with_context(|| format!("cannot read the metadata of --data-dir {}", options.data_dir.display()))?;
+    let shared =
+        Arc::new(SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone(), directory_id));
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
     let address_check = transports[0].create_address_check();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();

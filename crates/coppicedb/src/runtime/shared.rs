@@ -136,16 +136,24 @@ pub struct SharedState {
     active_shard_count: usize,
     started_at: Instant,
     pub peer_address: PeerAddress,
+    /// See [`coppicedb_backup::Host::get_directory_id`].
+    pub directory_id: u64,
 }
 
 impl SharedState {
     /// Divides `thread_count` among the active shards. Each retired shard has one further thread.
-    pub fn new(shard_count: usize, active_shard_count: usize, thread_count: usize, peer_address: PeerAddress) -> Self {
+    pub fn new(
+        shard_count: usize,
+        active_shard_count: usize,
+        thread_count: usize,
+        peer_address: PeerAddress,
+        directory_id: u64,
+    ) -> Self {
         let mut shards: Vec<_> = (0..shard_count).map(|_| ShardState::default()).collect();
         for index in (0..active_shard_count).cycle().take(thread_count).chain(active_shard_count..shard_count) {
             shards[index].api_threads.push(ApiThreadState::default());
         }
-        Self { shards, active_shard_count, started_at: Instant::now(), peer_address }
+        Self { shards, active_shard_count, started_at: Instant::now(), peer_address, directory_id }
     }
 
     /// Includes the retired shards.

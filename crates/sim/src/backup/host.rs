@@ -91,6 +91,8 @@ pub(super) struct SimulatedHost {
     pub suspension: Rc<Cell<(Duration, Duration)>>,
     /// Makes the address that each process advertises differ from the one in the map.
     pub address_suffix: Rc<Cell<&'static str>>,
+    /// The id of every data directory.
+    pub directory_id: Rc<Cell<u64>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -109,6 +111,7 @@ impl SimulatedHost {
             other_clock_lag: Rc::default(),
             suspension: Rc::default(),
             address_suffix: Rc::default(),
+            directory_id: Rc::default(),
             instance: Default::default(),
         }
     }
@@ -179,6 +182,10 @@ impl Host for SimulatedHost {
     fn get_peer_address(&self) -> PeerAddress {
         let address = self.get_map().nodes.get(&self.get_node_id()).map(|node| node.peer_address.clone());
         format!("{}{}", parse_shard_address(&address.unwrap_or_default()).0, self.address_suffix.get()).into()
+    }
+
+    fn get_directory_id(&self) -> u64 {
+        self.directory_id.get()
     }
 
     fn get_map(&self) -> Arc<ClusterMap> {

@@ -68,8 +68,11 @@ fn test_backup_pauses_while_another_cluster_extends_it() {
             }
             check.check_paused("another cluster writes").await?;
             check.put_item(1).await?;
+            let paused_time = check.pass_second().await;
+            check.sleep_seconds(5).await;
             check.start_backup(LONG_RETENTION_SECONDS).await?;
             check.wait_until_archived().await?;
+            check.check_restored_items(Some(paused_time), &[1]).await?;
             check.check_restored_items(None, &[1]).await.map(drop)
         });
     }
@@ -86,5 +89,55 @@ fn test_cluster_at_new_addresses_continues_only_after_a_confirmation() {
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.wait_until_archived().await?;
         check.check_restored_items(Some(time), &[1]).await.map(drop)
+    });
+}
+
+#[test]
+fn test_copy_at_the_same_addresses_neither_deletes_nor_silently_replaces_the_original_history() {
+    run_test(async |check| {
+        let count_warnings = async |table_suffix| {
+            anyhow::Ok(check.restore_tables(None, table_suffix).await?.context("a gap")?.caveats.warnings.len())
+        };
+        check.put_item(1).await?;
+        let original_time = check.wait_until_archived().await?.latest_restorable_time;
+        check.start_backup(30).await?;
+        check.sleep_seconds(6).await;
+        let mut images = Vec::new();
+        let start_copy = || {
+            images.extend(check.simulation.get_world().machines.iter().map(|machine| machine.disk.create_image()));
+            check.host.directory_id.set(1);
+        };
+        check.restart_cluster(start_copy).await;
+        check.put_item(2).await?;
+        // The copy's retention period passes the original's times.
+        check.wait_for_backup(|status| status.earliest_restorable_time > original_time).await?;
+        check.sleep_seconds(60).await;
+        check.check_restored_items(original_time, &[1]).await?;
+        ensure!(check.wait_until_archived().await?.is_unconfirmed && count_warnings("-copy").await? == 1);
+
+        let start_original = || {
+            let world = check.simulation.get_world();
+            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+            check.host.directory_id.set(0);
+        };
+        check.restart_cluster(start_original).await;
+        check.put_item(3).await?;
+        check.sleep_seconds(3).await;
+        let returned_time = check.pass_second().await;
+        check.wait_until_archived().await?;
+        check.check_restored_items(Some(returned_time), &[1, 3]).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.sleep_seconds(10).await;
+        ensure!(!check.wait_until_archived().await?.is_unconfirmed && count_warnings("-original").await? == 0);
+        check.check_items(&format!("{TABLE_NAME}-original"), &[1, 3]).await
+    });
+}
+
+#[test]
+fn test_restart_of_the_same_directories_starts_no_new_history() {
+    run_test(async |check| {
+        check.restart_cluster(|| ()).await;
+        ensure!(!check.wait_until_archived().await?.is_unconfirmed);
+        Ok(())
     });
 }

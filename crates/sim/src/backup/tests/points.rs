@@ -221,3 +221,23 @@ fn test_status_without_a_backup_needs_no_controller() {
         check.wait_for_backup(|status| !status.is_running).await.map(drop)
     });
 }
+
+#[test]
+fn test_scan_ends_although_no_coordinator_lasts_as_long() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.put_item(1).await?;
+        for index in 0..17 {
+            check.simulation.create_table(&format!("table{index}")).await?;
+        }
+        // Each group needs 60 s for its six tables.
+        check.intercept_requests(|_, name| Ok(Duration::from_secs(if name.contains("-base-") { 10 } else { 0 })));
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        while check.wait_for_backup(|_| true).await?.latest_restorable_time.is_none() {
+            check.sleep_seconds(35).await;
+            check.restart_cluster(|| ()).await;
+        }
+        check.end_interception();
+        check.check_restored_items(None, &[1]).await.map(drop)
+    });
+}
