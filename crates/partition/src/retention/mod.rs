@@ -12,6 +12,7 @@ mod maintenance;
 mod prefetch;
 mod record;
 mod segment;
+mod shared_chunks;
 mod transaction_records;
 mod transfer;
 mod write_records;
@@ -27,9 +28,11 @@ use coppicedb_protocol::{Column, Effect, GroupStore, MonotonicTime, Timestamp, e
 use index::RecordIndex;
 use record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, encode_sequence};
 use segment::Summary;
+use shared_chunks::ChunkCache;
 use std::time::Duration;
 
-/// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods.
+/// Expiry runs this many times in a lifetime. A record outlives its lifetime by at most two such periods, or three
+/// beside shared chunks.
 const EXPIRY_STEP_COUNT: u64 = 20;
 
 /// The two logs of a group, which differ in their lifetime.
@@ -56,6 +59,7 @@ pub(crate) struct RetentionLog {
     lifetime_ms: u64,
     index: RecordIndex,
     next_expiry_ms: u64,
+    chunk_cache: ChunkCache,
 }
 
 /// Reads records of a log, and adds records with one position and expiry time.
@@ -99,7 +103,13 @@ impl RetentionLog {
             }
             is_index_complete
         });
-        Self { column, lifetime_ms: lifetime.as_millis() as u64, index, next_expiry_ms: 0 }
+        Self {
+            column,
+            lifetime_ms: lifetime.as_millis() as u64,
+            index,
+            next_expiry_ms: 0,
+            chunk_cache: ChunkCache::default(),
+        }
     }
 
     /// No fence or token names a later attempt, so a lookup for one can be skipped.
@@ -172,6 +182,7 @@ impl RetentionLog {
             return None;
         }
         self.next_expiry_ms = elapsed_ms + self.lifetime_ms / EXPIRY_STEP_COUNT;
+        self.chunk_cache.drop_if_stale(elapsed_ms + self.lifetime_ms);
         self.index.close_segment(store);
         let Some(expired) = self.index.expire_segments(store, elapsed_ms) else { return Some(Timestamp::default()) };
         let range = KeyRange { start: Key::EMPTY, end: encode_sequence(expired.end_sequence) };

@@ -1,5 +1,7 @@
 //! The stored form of retained records and of their bundles.
 
+use super::shared_chunks::ChunkSpan;
+use bytes::Bytes;
 use coppicedb_model::{Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{AttemptId, CallRecord, Timestamp, WriteRejection, WriteResult, encode, iterate_stored};
 use serde::{Deserialize, Serialize};
@@ -55,6 +57,10 @@ pub(crate) enum Retained {
     RangeWrite { record: CallRecord<WriteResult>, key_suffix: Key },
     /// No try of a transaction's call can prepare any more, and each is answered with these reasons.
     Cancellation(Vec<Option<WriteRejection>>),
+    /// The encoded record of a plain write with a large result. `key_suffix` is empty except in a range leaf.
+    ChunkedWrite { spans: Vec<ChunkSpan>, key_suffix: Key },
+    /// Bytes of one or more such records.
+    Chunks { bytes: Bytes, key_suffix: Key },
 }
 
 /// Orders the records of one id, so that an import can skip those that the log has already replaced.
@@ -74,6 +80,8 @@ impl Retained {
             Self::Version3Write(_)
             | Self::Write(_)
             | Self::RangeWrite { .. }
+            | Self::ChunkedWrite { .. }
+            | Self::Chunks { .. }
             | Self::TransactionCall(_)
             | Self::Cancellation(_)
             | Self::LatestTry { .. } => Timestamp::default(),
@@ -83,7 +91,9 @@ impl Retained {
     /// Returns what is known of the record's key after its position.
     pub(super) fn get_key_suffix(&self) -> &[u8] {
         match self {
-            Self::RangeWrite { key_suffix, .. } => key_suffix,
+            Self::RangeWrite { key_suffix, .. }
+            | Self::ChunkedWrite { key_suffix, .. }
+            | Self::Chunks { key_suffix, .. } => key_suffix,
             Self::Replacement(_, content) => content.get_key_suffix(),
             _ => &[],
         }

@@ -1,10 +1,12 @@
 //! The retry records of plain writes.
 
 use super::record::{RecordId, Retained};
+use super::shared_chunks::MIN_SHARED_BYTES;
 use super::{RecordWriter, RetainedRecords};
 use coppicedb_model::{Key, KeyPosition, Projection, TableId};
 use coppicedb_protocol::{
     CallIdentity, CallRecord, CallRecords, GroupResponse, GroupStore, TryHistory, TryStatus, WriteResult,
+    decode_stored, encode, get_encoded_bytes,
 };
 
 /// The most bytes of a key that a record stores after its position.
@@ -16,13 +18,15 @@ pub(crate) struct WriteRecords<'a> {
     /// See [`coppicedb_protocol::ItemWrite::get_returned_paths`].
     returned_paths: Option<&'a Projection>,
     key_suffix: Option<Key>,
+    /// A lookup has found a record without its chunks. That call must not be executed again.
+    is_result_lost: bool,
 }
 
 impl WriteRecords<'_> {
     /// Returns the response to `call`, unless it must be executed.
     pub(crate) fn answer_write(&mut self, call: CallIdentity) -> Option<GroupResponse> {
         match self.answer_try(call) {
-            TryStatus::New => None,
+            TryStatus::New => self.is_result_lost.then_some(GroupResponse::AmbiguousCall),
             TryStatus::Executed(result) => Some(GroupResponse::Write(result)),
             TryStatus::Ambiguous => Some(GroupResponse::AmbiguousCall),
         }
@@ -42,6 +46,11 @@ impl CallRecords for WriteRecords<'_> {
     fn read_record(&mut self, id: u128) -> Option<CallRecord<WriteResult>> {
         match self.writer.find_record(RecordId::from_write_call(id))? {
             Retained::Write(record) | Retained::RangeWrite { record, .. } => Some(record),
+            Retained::ChunkedWrite { spans, .. } => {
+                let bytes = self.writer.read_chunks(&spans);
+                self.is_result_lost = bytes.is_none();
+                bytes.map(|bytes| decode_stored(&bytes))
+            }
             Retained::Version3Write(result) => {
                 let result = result.map(|receipt| receipt.select_paths(self.returned_paths));
                 Some(CallRecord { result, tries: TryHistory::default() })
@@ -52,6 +61,13 @@ impl CallRecords for WriteRecords<'_> {
 
     fn write_record(&mut self, id: u128, record: CallRecord<WriteResult>, is_replacement: bool) {
         let content = match self.key_suffix.clone() {
+            key_suffix if get_encoded_bytes(&record.result) >= MIN_SHARED_BYTES => {
+                let key_suffix = key_suffix.unwrap_or(Key::EMPTY);
+                Retained::ChunkedWrite {
+                    spans: self.writer.write_chunks(id, &encode(&record), &key_suffix),
+                    key_suffix,
+                }
+            }
             Some(key_suffix) => Retained::RangeWrite { record, key_suffix },
             None => Retained::Write(record),
         };
@@ -67,7 +83,12 @@ impl RetainedRecords {
         position: KeyPosition,
         returned_paths: Option<&'a Projection>,
     ) -> WriteRecords<'a> {
-        WriteRecords { writer: self.retries.open_writer(store, elapsed_ms, position), returned_paths, key_suffix: None }
+        WriteRecords {
+            writer: self.retries.open_writer(store, elapsed_ms, position),
+            returned_paths,
+            key_suffix: None,
+            is_result_lost: false,
+        }
     }
 
     /// Returns the response to `call` if it was executed on a deleted table that `table_id` has replaced.
@@ -106,7 +127,8 @@ mod tests {
         log.insert_record(&mut store, 0, RecordId::from_write_call(7), b"key", content);
         let paths = Projection::parse("slots[1]").unwrap();
         let writer = log.open_writer(&mut store, 0, KeyPosition::from_key(b"key"));
-        let mut records = WriteRecords { writer, returned_paths: Some(&paths), key_suffix: None };
+        let mut records =
+            WriteRecords { writer, returned_paths: Some(&paths), key_suffix: None, is_result_lost: false };
         for try_number in [2, 3] {
             assert_eq!(
                 records.answer_try(CallIdentity::new(7, try_number)),

@@ -128,7 +128,6 @@ fn test_events_behind_an_old_intent_are_deleted_over_several_entries() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 30")]
 fn test_retry_records_of_one_item_take_a_bounded_multiple_of_its_size() {
     let mut cluster = Cluster::new();
     let key = create_key("player", 0);
@@ -137,5 +136,5 @@ fn test_retry_records_of_one_item_take_a_bounded_multiple_of_its_size() {
     write.returned_items.new = true;
     (0..200).for_each(|_| cluster.write_item(write.clone()));
     let size_bytes = cluster.count_stored_bytes();
-    assert!(size_bytes < 170 * PADDING_BYTES, "known issue 30: size_bytes={size_bytes}");
+    assert!(size_bytes < 170 * PADDING_BYTES, "size_bytes={size_bytes}");
 }

@@ -8,6 +8,8 @@ use coppicedb_protocol::{
 };
 use std::time::Duration;
 
+const LARGE_ITEM_BYTES: usize = 300_000;
+
 fn send_try(cluster: &mut Cluster, write: &ItemWrite, id: u128, try_number: TryNumber) -> GroupResult {
     let request = GroupRequest::Write { write: write.clone(), call: CallIdentity::new(id, try_number) };
     cluster.execute_request(cluster.find_owner(&write.key), request)
@@ -84,4 +86,52 @@ fn test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_
         send_first_try(&mut cluster, CallIdentity { nonce: 3, ..CallIdentity::new(7, 2) }),
         Some(Vote::AmbiguousCall)
     );
+}
+
+/// Returns an update that returns a large item, whose bytes do not repeat.
+fn prepare_large_item(cluster: &mut Cluster, index: u32) -> ItemWrite {
+    let key = create_key("player", index);
+    let mut rng = fastrand::Rng::with_seed(index.into());
+    let padding: String = (0..LARGE_ITEM_BYTES).map(|_| rng.alphanumeric()).collect();
+    let mut put = create_put(&key, 0);
+    let item = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{padding}"}}}}"#);
+    put.action.kind = WriteKind::Put(Item::from_json(&item).unwrap());
+    cluster.write_item(put);
+    ItemWrite { returned_items: ReturnedItems { new: true, ..ReturnedItems::default() }, ..create_add(&key, 7) }
+}
+
+#[test]
+fn test_records_share_the_unchanged_bytes_of_an_item_and_answer_after_migrations() {
+    let mut cluster = Cluster::new();
+    let write = prepare_large_item(&mut cluster, 1);
+    let mut results = Vec::new();
+    for id in 0..100 {
+        results.push(send_try(&mut cluster, &write, id, 1));
+        cluster.advance_time(Duration::from_millis(250));
+    }
+    let size_bytes = cluster.count_stored_bytes();
+    assert!(size_bytes < 15 * LARGE_ITEM_BYTES, "size_bytes={size_bytes}");
+    // The first retries arrive 300 s after their calls, and so does the last.
+    cluster.advance_time(Duration::from_secs(274));
+    for try_number in 2..5 {
+        cluster.start_migration(&write.key);
+        cluster.run_for(Duration::from_secs(1));
+        for (id, expected) in (0..).zip(&results) {
+            assert!(send_try(&mut cluster, &write, id, try_number) == *expected, "id={id}, try_number={try_number}");
+            cluster.advance_time(Duration::from_millis(250));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 30")]
+fn test_records_of_seldom_updated_items_are_smaller_than_the_items() {
+    let mut cluster = Cluster::new();
+    let write = prepare_large_item(&mut cluster, 1);
+    for id in 0..10 {
+        send_try(&mut cluster, &write, id, 1).unwrap();
+        cluster.advance_time(Duration::from_secs(20));
+    }
+    let size_bytes = cluster.count_stored_bytes();
+    assert!(size_bytes < 3 * LARGE_ITEM_BYTES, "known issue 30: size_bytes={size_bytes}");
 }
