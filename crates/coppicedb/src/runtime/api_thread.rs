@@ -5,8 +5,8 @@ use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
 use super::unauthenticated::{
-    MAX_CONNECTION_BYTES, MIN_BUFFER_LIFETIME, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
-    acquire_ticket, serve_until_eviction,
+    BufferTickets, MAX_CONNECTION_BYTES, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
+    serve_until_eviction,
 };
 use crate::process::get_open_file_limit;
 use coppicedb_api::{IdleTimes, Server, ServerConfig};
@@ -15,7 +15,7 @@ use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::MissedTickBehavior;
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -26,7 +26,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 enum ClientStream {
     /// It is not yet registered with a runtime, and needs a ticket of these connections before it is read.
-    Accepted(std::net::TcpStream, Arc<Mutex<UnauthenticatedConnections>>),
+    Accepted(std::net::TcpStream, Arc<BufferTickets>),
     /// Another thread has released it.
     Plain(TcpStream),
     Tls(Box<TlsStream<TcpStream>>),
@@ -123,7 +123,7 @@ async fn serve_stream(
             let socket = TcpStream::from_std(socket)?;
             let wait_for_input = async {
                 tokio::time::timeout(server.get_config().transfer_timeout, socket.peek(&mut [0])).await??;
-                acquire_ticket(&buffered_connections).await;
+                buffered_connections.acquire_ticket(socket.peer_addr()?.ip()).await;
                 io::Result::Ok(())
             };
             tokio::select! {
@@ -178,7 +178,7 @@ pub struct Acceptor {
     max_connection_count: u32,
     max_unauthenticated_count: usize,
     /// Those without a signed request that have sent a byte.
-    buffered_connections: Arc<Mutex<UnauthenticatedConnections>>,
+    buffered_connections: Arc<BufferTickets>,
 }
 
 impl Acceptor {
@@ -194,10 +194,7 @@ impl Acceptor {
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
         let permits = Arc::new(Semaphore::new(max_connection_count as usize));
         let max_unauthenticated_count = max_connection_count.div_ceil(4) as usize;
-        let buffered_connections = Arc::new(Mutex::new(UnauthenticatedConnections::new(
-            max_buffered_bytes / MAX_CONNECTION_BYTES,
-            MIN_BUFFER_LIFETIME,
-        )));
+        let buffered_connections = Arc::new(BufferTickets::new(max_buffered_bytes / MAX_CONNECTION_BYTES));
         Self {
             listener,
             shared,

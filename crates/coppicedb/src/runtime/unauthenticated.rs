@@ -4,9 +4,11 @@
 //! their limit, a new connection replaces the oldest. A connection is never closed for that after its signature is verified.
 //!
 //! Each takes one ticket for its descriptor when it is accepted, and one for its buffers once it has sent a byte. Those
-//! that wait for the second therefore cost little, and a silent one delays nobody.
+//! that wait for the second therefore cost little, and a silent one delays nobody. Some of the second kind are
+//! reserved for each class of source addresses, so a flood delays only the connections of its own class.
 
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::{cell::RefCell, collections::VecDeque, pin::Pin, sync::Arc, task::Poll, time::Duration};
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -16,7 +18,9 @@ pub const MAX_CONNECTION_BYTES: usize = 96 << 10;
 /// Tickets for descriptors are so many that only a flood takes them all.
 pub const MIN_DESCRIPTOR_LIFETIME: Duration = Duration::from_secs(1);
 /// A client that opens hundreds of connections at once needs seconds for their handshakes and first requests.
-pub const MIN_BUFFER_LIFETIME: Duration = Duration::from_secs(10);
+const MIN_BUFFER_LIFETIME: Duration = Duration::from_secs(10);
+/// The classes of source addresses share a quarter of the tickets for buffers.
+const ADDRESS_CLASS_COUNT: usize = 32;
 
 tokio::task_local! {
     static TASK_TICKETS: RefCell<Vec<Ticket>>;
@@ -87,13 +91,78 @@ pub async fn serve_until_eviction<T>(
     TASK_TICKETS.scope(RefCell::new(tickets), serve_connection).await
 }
 
-/// Waits in turn for a ticket of `connections`, for the connection of the calling task.
-pub async fn acquire_ticket(connections: &Mutex<UnauthenticatedConnections>) {
-    let ticket = connections.lock().await.issue_ticket().await;
-    TASK_TICKETS.with(|tickets| tickets.borrow_mut().push(ticket));
+/// The tickets for buffers.
+pub struct BufferTickets {
+    shared: Mutex<UnauthenticatedConnections>,
+    /// By class of source address.
+    reserved: [Mutex<UnauthenticatedConnections>; ADDRESS_CLASS_COUNT],
+}
+
+impl BufferTickets {
+    pub fn new(max_count: usize) -> Self {
+        let create_limit = |count| Mutex::new(UnauthenticatedConnections::new(count, MIN_BUFFER_LIFETIME));
+        let reserved_count = max_count / 4 / ADDRESS_CLASS_COUNT;
+        Self {
+            shared: create_limit(max_count - reserved_count * ADDRESS_CLASS_COUNT),
+            reserved: std::array::from_fn(|_| create_limit(reserved_count)),
+        }
+    }
+
+    async fn issue_ticket(&self, address: IpAddr) -> Ticket {
+        let address_bits = match address {
+            IpAddr::V4(address) => address.to_bits() as usize,
+            IpAddr::V6(address) => address.to_bits() as usize,
+        };
+        let reserved = &self.reserved[address_bits % ADDRESS_CLASS_COUNT];
+        tokio::select! {
+            biased;
+            ticket = async { self.shared.lock().await.issue_ticket().await } => ticket,
+            ticket = async { reserved.lock().await.issue_ticket().await } => ticket,
+        }
+    }
+
+    /// Waits in turn for a ticket, for the connection of the calling task, which comes from `address`.
+    pub async fn acquire_ticket(&self, address: IpAddr) {
+        let ticket = self.issue_ticket(address).await;
+        TASK_TICKETS.with(|tickets| tickets.borrow_mut().push(ticket));
+    }
 }
 
 /// Notes that the connection of the calling task has sent a valid signature.
 pub fn return_tickets() {
     TASK_TICKETS.try_with(RefCell::take).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOOD_ADDRESS: [u8; 4] = [10, 0, 0, 1];
+
+    /// Returns how long a connection from `address` waits while 1,000 requests stay unfinished.
+    async fn measure_wait_beside_flood(address: [u8; 4]) -> Duration {
+        let tickets = Arc::new(BufferTickets::new(256));
+        for _ in 0..1_000 {
+            let tickets = Arc::clone(&tickets);
+            tokio::spawn(serve_until_eviction(Vec::new(), async move {
+                tickets.acquire_ticket(FLOOD_ADDRESS.into()).await;
+                std::future::pending::<()>().await
+            }));
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let started_at = Instant::now();
+        tickets.issue_ticket(address.into()).await;
+        started_at.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn test_unfinished_requests_delay_no_connection_from_another_address() {
+        assert_eq!(measure_wait_beside_flood([10, 0, 0, 2]).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue 104")]
+    async fn test_unfinished_requests_delay_no_connection_from_their_own_address() {
+        assert_eq!(measure_wait_beside_flood(FLOOD_ADDRESS).await, Duration::ZERO, "known issue 104");
+    }
 }
