@@ -4,6 +4,7 @@ import socket
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -106,6 +107,55 @@ def test_nginx_avoids_a_node_that_fails_its_calls(cluster, tmp_path):
                     failure_count += 1
             # nginx tries the node again every 10 s.
             assert 1 <= failure_count <= 1 + (time.monotonic() - started_at) // 10
+        server.shutdown()
+
+
+@pytest.mark.parametrize("program", FILE_NAMES)
+def test_rolling_restart_fails_and_repeats_no_call(program, cluster, table, tmp_path):
+    is_finished = threading.Event()
+
+    def increment_counter(client, sort_key):
+        count = 0
+        while not is_finished.is_set():
+            count += 1
+            response = client.update_item(
+                TableName=table,
+                Key=build_item("a", sort_key),
+                UpdateExpression="ADD n :one",
+                ExpressionAttributeValues={":one": {"N": "1"}},
+                ReturnValues="UPDATED_NEW",
+            )
+            assert response["Attributes"] == {"n": {"N": str(count)}}
+        return count
+
+    with start_proxy(program, tmp_path, list_addresses(cluster)) as proxy_client, ThreadPoolExecutor() as executor:
+        client = boto3.client("dynamodb", endpoint_url=proxy_client.meta.endpoint_url)
+        counts = [executor.submit(increment_counter, client, sort_key) for sort_key in range(4)]
+        try:
+            for node in cluster.nodes:
+                node.stop_process()
+                node.start_process()
+                cluster.query_json("status", "--wait-healthy")
+        finally:
+            is_finished.set()
+        assert all(count.result() > 0 for count in counts)
+
+
+def test_haproxy_uses_nodes_that_all_fail_their_health_check(tmp_path):
+    class UnreadyNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_error(503)
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(200)
+            self.end_headers()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), UnreadyNode) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with start_proxy("haproxy", tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
+            time.sleep(2)
+            client.put_item(TableName="inventory", Item=build_item("a", 1))
         server.shutdown()
 
 

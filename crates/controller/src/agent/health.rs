@@ -2,11 +2,14 @@
 //!
 //! A node is ready while it has recent evidence that it reaches the quorum of at least one data group. One group is
 //! enough, so a group without a quorum ejects no gateway. A node that leads a group with a quorum sends no probe.
+//!
+//! A node without a controller, or whose map has many nodes down, can be on the small side of a partition. It also
+//! surveys a sample of the groups, and is not ready while most of them do not answer.
 
 use super::Agent;
 use crate::{AgentOutput, Health, LocalNode};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MonotonicTime, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRequest, GroupResult, MonotonicTime, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +18,17 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The random groups that a check probes if no group answered the previous one.
 const SEARCH_GROUP_COUNT: usize = 3;
+const SURVEY_GROUP_COUNT: usize = 16;
+/// A node is not ready after this many consecutive surveys in which most groups did not answer. One can span elections.
+const MAX_FAILED_SURVEY_COUNT: u32 = 2;
+
+/// Probes of random groups that start together.
+#[derive(Default)]
+struct Survey {
+    pending_call_ids: BTreeSet<u64>,
+    group_count: usize,
+    answer_count: usize,
+}
 
 /// The evidence that the node reaches a data group's quorum.
 #[derive(Default)]
@@ -25,6 +39,8 @@ pub(super) struct QuorumMonitor {
     responsive_group: Option<GroupId>,
     /// The probes in flight, by call id.
     probes: BTreeMap<u64, GroupId>,
+    survey: Survey,
+    failed_survey_count: u32,
 }
 
 impl QuorumMonitor {
@@ -34,6 +50,15 @@ impl QuorumMonitor {
         if result.is_ok() {
             self.confirmed_at = Some(now);
             self.responsive_group = Some(group_id);
+        }
+        let Survey { pending_call_ids, group_count, answer_count } = &mut self.survey;
+        if pending_call_ids.remove(&call_id) {
+            *answer_count += usize::from(result.is_ok());
+            if 2 * *answer_count >= *group_count {
+                self.failed_survey_count = 0;
+            } else if pending_call_ids.is_empty() {
+                self.failed_survey_count += 1;
+            }
         }
         true
     }
@@ -72,6 +97,8 @@ impl Agent {
             format!("`coppice init` ran twice, and the cluster of the node at {address} serves instead of this one")
         } else if !has_joined || !self.quorum_monitor.has_evidence(now) {
             "the node reaches no data group's quorum; check its peers, the network and --cluster-key-file".into()
+        } else if self.quorum_monitor.failed_survey_count >= MAX_FAILED_SURVEY_COUNT {
+            "the node reaches the quorums of fewer than half of the data groups; check its peers and the network".into()
         } else {
             return None;
         })
@@ -94,6 +121,7 @@ impl Agent {
             return;
         }
         self.quorum_monitor.next_check_at = now + CHECK_INTERVAL;
+        self.survey_groups(now, &map);
         let mut data_groups = node.list_led_groups().into_iter().filter(|group| group.id != GroupId::CONTROLLER);
         if data_groups.any(|group| 2 * group.healthy_voters.len() > group.voters.len()) {
             self.quorum_monitor.confirmed_at = Some(now);
@@ -106,10 +134,30 @@ impl Agent {
             }
         };
         for group_id in group_ids {
-            let call_id = self.allocate_call_id();
-            self.quorum_monitor.probes.insert(call_id, group_id);
-            let timeout = EVIDENCE_TIMEOUT / 2;
-            self.outputs.push(AgentOutput::Call { call_id, group_id, request: GroupRequest::Ping, timeout });
+            self.send_quorum_probe(group_id);
+        }
+    }
+
+    /// Returns the id of the call.
+    fn send_quorum_probe(&mut self, group_id: GroupId) -> u64 {
+        let call_id = self.allocate_call_id();
+        self.quorum_monitor.probes.insert(call_id, group_id);
+        let timeout = EVIDENCE_TIMEOUT / 2;
+        self.outputs.push(AgentOutput::Call { call_id, group_id, request: GroupRequest::Ping, timeout });
+        call_id
+    }
+
+    fn survey_groups(&mut self, now: MonotonicTime, map: &ClusterMap) {
+        let nodes = map.nodes.values().filter(|node| node.state != NodeState::Removed && !node.is_gateway_only);
+        let down_count = nodes.clone().filter(|node| node.state == NodeState::Down).count();
+        if self.is_controller_reachable(now) && 2 * down_count < nodes.count() {
+            self.quorum_monitor.survey = Survey::default();
+            self.quorum_monitor.failed_survey_count = 0;
+        } else if self.quorum_monitor.survey.pending_call_ids.is_empty() {
+            let group_ids = map.iterate_active_data_groups().map(|group| group.id);
+            let group_ids = self.rng.choose_multiple(group_ids, SURVEY_GROUP_COUNT);
+            let pending_call_ids = group_ids.iter().map(|&group_id| self.send_quorum_probe(group_id)).collect();
+            self.quorum_monitor.survey = Survey { pending_call_ids, group_count: group_ids.len(), answer_count: 0 };
         }
     }
 }

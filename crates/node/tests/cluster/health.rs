@@ -1,6 +1,7 @@
 //! The readiness that a node reports to a load balancer.
 
 use crate::harness::Cluster;
+use crate::known_issues::list_member_indexes;
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_protocol::{GroupRecord, NodeId};
 use std::time::Duration;
@@ -40,4 +41,29 @@ fn test_group_without_quorum_ejects_no_gateway() {
             assert!(is_ready(&mut cluster, index), "step={step}, index={index}");
         }
     }
+}
+
+#[test]
+fn test_node_that_reaches_few_groups_is_not_ready() {
+    const NODE_COUNT: usize = 7;
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 2, |_, _| {});
+    let map = cluster.get_node(0).get_map().clone();
+    let mut shared_counts = std::collections::BTreeMap::<_, usize>::new();
+    for group in map.iterate_active_data_groups() {
+        let indexes = list_member_indexes(&mut cluster, group.id);
+        for (left, right) in [(0, 1), (0, 2), (1, 2)] {
+            *shared_counts.entry([indexes[left], indexes[right]]).or_default() += 1;
+        }
+    }
+    let (pair, shared_count) = shared_counts.into_iter().min_by_key(|&(_, count)| count).unwrap();
+    assert!(4 * shared_count < map.iterate_active_data_groups().count(), "shared_count={shared_count}");
+    pair.iter().for_each(|&index| cluster.isolate_node(index));
+    cluster.blocked_links.retain(|(sender, receiver)| !pair.contains(sender) || !pair.contains(receiver));
+    cluster.advance_time(Duration::from_secs(20));
+    for index in 0..NODE_COUNT {
+        assert_eq!(is_ready(&mut cluster, index), !pair.contains(&index), "index={index}, shared_count={shared_count}");
+    }
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_secs(5));
+    assert!(pair.into_iter().all(|index| is_ready(&mut cluster, index)));
 }

@@ -28,6 +28,7 @@ fn test_transaction_does_not_need_a_group_that_has_none_of_its_items() {
     }
 }
 
+/// The gateway cannot know that these writes were lost, and reports an unknown outcome only once none can apply.
 #[test]
 #[should_panic(expected = "known issue 130")]
 fn test_calls_to_a_group_without_a_quorum_do_not_wait_for_their_deadline() {
@@ -74,31 +75,6 @@ fn test_gateway_reaches_a_leader_with_which_it_has_no_common_peer() {
     let token = table.submit_put(&mut cluster, gateway, 0, 2);
     let result = cluster.wait_for_response(token);
     assert!(result.is_ok(), "known issue 132: result={result:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue 33")]
-fn test_node_that_reaches_few_groups_is_not_ready() {
-    const NODE_COUNT: usize = 7;
-    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 2, |_, _| {});
-    let map = cluster.get_node(0).get_map().clone();
-    let mut shared_counts = std::collections::BTreeMap::<_, usize>::new();
-    for group in map.iterate_active_data_groups() {
-        let indexes = list_member_indexes(&mut cluster, group.id);
-        for (left, right) in [(0, 1), (0, 2), (1, 2)] {
-            *shared_counts.entry([indexes[left], indexes[right]]).or_default() += 1;
-        }
-    }
-    let (pair, shared_count) = shared_counts.into_iter().min_by_key(|&(_, count)| count).unwrap();
-    assert!(4 * shared_count < map.iterate_active_data_groups().count(), "shared_count={shared_count}");
-    pair.iter().for_each(|&index| cluster.isolate_node(index));
-    cluster.blocked_links.retain(|(sender, receiver)| !pair.contains(sender) || !pair.contains(receiver));
-    cluster.advance_time(20 * SECOND);
-    let [first, second] = pair.map(|index| match cluster.execute_admin_request(index, AdminRequest::Health) {
-        Ok(AdminResponse::Health(health)) => health.is_ready,
-        result => panic!("unexpected result={result:?}"),
-    });
-    assert!(!first && !second, "known issue 33: a node that reaches shared_count={shared_count} groups is ready");
 }
 
 #[test]
