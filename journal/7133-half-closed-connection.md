@@ -11,4 +11,4 @@ same FIN, and a client that has closed may already have read the item and conclu
 
 **Cost.** A node that is not overloaded executes the reads of clients that have left.
 
-**Tests.** `api/tests/protocol/half_close.rs`.
+**Tests.** `api/tests/protocol/half_close.rs`, where `test_write_whose_client_still_reads_is_executed` is expected to fail. An interim response cannot tell the two cases apart either: a proxy accepts it for a client that has left.

@@ -7,10 +7,14 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, SigningKey};
 use crate::{CredentialStore, Role};
+use coppicedb_protocol::{REQUEST_TIMEOUT, RETRY_RECORD_LIFETIME};
 use rustc_hash::FxHashMap;
 use std::{net::IpAddr, sync::Arc, time::SystemTime};
 
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
+/// A replay of a write whose invocation id is signed must meet the call's record, so it has to be executed within that
+/// record's lifetime. The SDKs that sign their ids correct a clock that is over 5 minutes off, and retry.
+const MAX_WRITE_AGE_SECONDS: u64 = RETRY_RECORD_LIFETIME.as_secs() - 2 * REQUEST_TIMEOUT.as_secs();
 const MAX_CACHED_KEY_COUNT: usize = 1_024;
 
 /// Refuses a request that a web page of another origin made, also through DNS rebinding: such a request has a foreign
@@ -63,7 +67,12 @@ impl<'a> Authorization<'a> {
             let message = format!("SignedHeaders={signed_headers:?} must be sorted and include host and x-amz-target");
             return Err(ApiError::new(ErrorKind::IncompleteSignature, message));
         }
-        check_timestamp(request.timestamp, now)?;
+        let age_seconds = check_timestamp(request.timestamp, now)?;
+        if age_seconds > MAX_WRITE_AGE_SECONDS && request.is_mutation() && signed_headers.contains("-sdk-invocation-id")
+        {
+            let limit = format!("{MAX_WRITE_AGE_SECONDS} seconds, the limit for a write with a signed invocation id,");
+            return Err(create_expiry_error(request.timestamp, &limit, now));
+        }
         let (_, scope) = authorization.split_credential();
         if !scope.as_bytes().starts_with(&request.timestamp[..8]) || !scope.ends_with(SCOPE_SUFFIX) {
             let message = format!("credential scope={scope:?} must be <date of X-Amz-Date>/<region>{SCOPE_SUFFIX}");
@@ -178,16 +187,26 @@ fn create_unknown_key_error(key_id: &str) -> ApiError {
     ApiError::new(ErrorKind::UnrecognizedClient, format!("access key id={key_id:?} is not known to the server"))
 }
 
-fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult {
-    let describe_header = || format!("X-Amz-Date={:?}", String::from_utf8_lossy(timestamp));
+fn describe_date_header(timestamp: &[u8]) -> String {
+    format!("X-Amz-Date={:?}", String::from_utf8_lossy(timestamp))
+}
+
+fn create_expiry_error(timestamp: &[u8], limit: &str, now: SystemTime) -> ApiError {
+    let header = describe_date_header(timestamp);
+    let server_time = sigv4::format_timestamp(now);
+    let message = format!("Signature expired: {header} is more than {limit} from server time={server_time}");
+    ApiError::new(ErrorKind::InvalidSignature, message)
+}
+
+/// Returns the age of `timestamp` in seconds, or 0 if it is in the future.
+fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult<u64> {
     let unix_seconds = sigv4::parse_timestamp(timestamp).ok_or_else(|| {
-        ApiError::new(ErrorKind::IncompleteSignature, format!("{} must be yyyymmddThhmmssZ", describe_header()))
+        let message = format!("{} must be yyyymmddThhmmssZ", describe_date_header(timestamp));
+        ApiError::new(ErrorKind::IncompleteSignature, message)
     })?;
-    if unix_seconds.abs_diff(sigv4::get_unix_seconds(now) as i64) > MAX_CLOCK_SKEW_SECONDS {
-        let header = describe_header();
-        let server_time = sigv4::format_timestamp(now);
-        let message = format!("Signature expired: {header} is more than 15 minutes from server time={server_time}");
-        return Err(ApiError::new(ErrorKind::InvalidSignature, message));
+    let age_seconds = sigv4::get_unix_seconds(now) as i64 - unix_seconds;
+    if age_seconds.unsigned_abs() > MAX_CLOCK_SKEW_SECONDS {
+        return Err(create_expiry_error(timestamp, "15 minutes", now));
     }
-    Ok(())
+    Ok(age_seconds.max(0) as u64)
 }

@@ -257,8 +257,8 @@ impl<B: Backend> Server<B> {
     pub(crate) fn write_error(&self, error: &ApiError, response: &mut ResponseBuffer) {
         error.write_json(response.start_body());
         self.write_head(error.kind.get_status(), response);
-        if error.kind == ErrorKind::InvalidSignature {
-            // SDKs correct their clock skew from this header.
+        if matches!(error.kind, ErrorKind::InvalidSignature | ErrorKind::Unknown) {
+            // SDKs correct their clock skew from this header. A retry's expired signature gives an unknown outcome.
             response.add_header("date", &httpdate::fmt_http_date(SystemTime::now()));
         }
     }

@@ -46,6 +46,16 @@ impl Node {
         self.run_router(|router, context| router.submit_call(context, token, group_id, request, deadline));
     }
 
+    /// Stops sending the writes or the catalog change of the client request with `client_token`.
+    pub(crate) fn withdraw_calls(&mut self, client_token: u64) {
+        self.router.set_withdrawn(client_token, true);
+        let is_own =
+            |origin: &CallOrigin| matches!(origin, CallOrigin::Catalog { token, .. } if *token == client_token);
+        if let Some((call_token, _)) = self.call_origins.iter().find(|(_, origin)| is_own(origin)) {
+            self.router.withdraw_call(call_token as u64);
+        }
+    }
+
     pub(crate) fn finish_call(&mut self, token: u64, result: GroupResult) {
         match self.call_origins.remove(token as usize) {
             CallOrigin::Leader { id, call_id } => {

@@ -360,7 +360,7 @@ impl Node {
                 Input::Peer(Received::Payload(message)) => self.handle_message(sender, message),
                 Input::Disconnect(address) => self.handle_lost_address(&address),
                 Input::Request { token, request, deadline } => self.start_request(token, request, deadline),
-                Input::Withdraw { token } => self.router.set_withdrawn(token, true),
+                Input::Withdraw { token } => self.withdraw_calls(token),
                 Input::Admin { token, request } => {
                     self.run_agent(|agent, now, _| agent.handle_admin_request(now, token, *request));
                 }

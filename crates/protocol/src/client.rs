@@ -13,6 +13,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 /// The time from the arrival of a client's request to its deadline.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// No deletion of an expired item applies later than this after the check of its table's setting began.
+pub const EXPIRY_DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+/// This long after time to live was disabled, no deletion applies any more, even if its node's clock runs slow.
+pub const DISABLING_DELAY: Duration = EXPIRY_DELETION_TIMEOUT.saturating_add(Duration::from_millis(100));
+
 /// Which versions of the item a write returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReturnedItems {
@@ -223,6 +228,8 @@ pub enum CatalogRequest {
     RecordRefusal { call: CallIdentity, table_name: String, table_id: Option<TableId> },
     /// Answered by `Refusal` if a request with the id and the try number of `call` was refused, else by `NotFound`.
     FindRefusal { call: CallIdentity },
+    /// Answered by `ExpiryDelay`.
+    GetExpiryDelay,
 }
 
 impl CatalogRequest {
@@ -235,7 +242,8 @@ impl CatalogRequest {
             | Self::FindDeleted { .. }
             | Self::RenewDeleted { .. }
             | Self::RecordRefusal { .. }
-            | Self::FindRefusal { .. } => None,
+            | Self::FindRefusal { .. }
+            | Self::GetExpiryDelay => None,
         }
     }
 }
@@ -259,6 +267,8 @@ pub enum CatalogResponse {
     DataGroups(Vec<GroupId>),
     /// Writes with at most this date were refused.
     Refusal(RequestDate),
+    /// The time after which no expired item is deleted from a table whose time to live is now disabled.
+    ExpiryDelay(Duration),
 }
 
 /// An operation that a node executes for a client.

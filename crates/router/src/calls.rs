@@ -210,10 +210,10 @@ impl Calls {
         self.flow.release_charge(self.calls.remove(index).charge);
     }
 
-    /// Ends the deadline of a write or a prepare. Any other call of a transaction must still finish it.
+    /// Ends the deadline of a write, a prepare or an external call. Any other call of a transaction must still finish it.
     pub fn expire_client_write(&mut self, index: usize, now: MonotonicTime) {
         let call = &mut self.calls[index];
-        if call.request.is_client_write() {
+        if call.request.is_client_write() || matches!(call.progress.owner, Owner::External { .. }) {
             call.progress.deadline = now;
         }
     }
@@ -356,6 +356,13 @@ impl Calls {
         let is_first_try = call.progress.immediate_retry_count == 0 && call.progress.delay_count == 0;
         if !(is_first_try && call.request.is_cleanup()) {
             self.flow.move_charge(&mut call.charge, Some(group_id));
+        }
+        // A write that may have been executed has an unknown outcome only at its deadline.
+        if !is_first_try && is_client_request(&call.request) && !call.progress.is_maybe_executed {
+            let count_other_calls = || self.flow.count_client_calls(group_id).saturating_sub(1);
+            if let Some(overload) = self.outages.find_refusal(group_id, count_other_calls, context.now) {
+                return self.complete_call(index, Err(GroupError::Overloaded(overload)));
+            }
         }
         if !is_client_request(&call.request)
             && let Err(next_try_at) = self.outages.admit_background_try(context, group_id)

@@ -14,8 +14,8 @@ use coppicedb_model::{
     parse_json,
 };
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ItemWrite, REQUEST_TIMEOUT,
-    ReturnedItems, ScanRequest, TableRecord,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, EXPIRY_DELETION_TIMEOUT, ItemWrite,
+    REQUEST_TIMEOUT, ReturnedItems, ScanRequest, TableRecord,
 };
 use futures_util::future::{join_all, select};
 use schedule::{PageResult, Schedule};
@@ -26,10 +26,6 @@ use tokio::time::{Instant, sleep_until};
 const PAGE_ITEM_COUNT: u32 = 100;
 /// The agreed time is fetched again after this long. An old one is safe, because it is earlier.
 const AGREED_TIME_LIFETIME: Duration = Duration::from_secs(1);
-/// No deletion applies later than this after the check of its table's setting began.
-const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
-/// This long after time to live was disabled, no deletion applies any more, even if its node's clock runs slow.
-pub(crate) const DISABLING_DELAY: Duration = DELETION_TIMEOUT.saturating_add(Duration::from_millis(100));
 /// An older value is assumed not to be a time, as in DynamoDB.
 const MAX_AGE_SECONDS: u64 = 5 * 365 * 24 * 60 * 60;
 
@@ -119,7 +115,7 @@ impl<B: Backend> Server<B> {
             deletions = expired_items.map(|item| build_deletion(table, item, &condition)).collect::<ApiResult<_>>()?;
         }
         let has_expired_item = !deletions.is_empty();
-        let deadline = Instant::now() + DELETION_TIMEOUT;
+        let deadline = Instant::now() + EXPIRY_DELETION_TIMEOUT;
         if has_expired_item && self.is_setting_current(table).await? {
             // The next pass repeats a deletion that fails, so the results are not needed.
             join_all(deletions.into_iter().map(|write| {

@@ -154,7 +154,7 @@ impl<'a, B: Backend> Call<'a, B> {
     pub async fn execute_table_request(&self, name: &str, request: CatalogRequest) -> ApiResult<Arc<TableRecord>> {
         let request = ClientRequest::Catalog(request);
         let response = match request.get_call() {
-            Some(_) => self.server.backend.execute_write(request, self.received_at).await?,
+            Some(_) => self.execute_write(0, request).await?,
             None => self.server.backend.execute(request).await?,
         };
         match response {

@@ -6,7 +6,9 @@ use super::table::MAX_KEY_NAME_LENGTH;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use crate::table_cache::parse_table_name;
-use coppicedb_protocol::{CatalogRequest, MAX_TAG_COUNT, TableChange};
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, DISABLING_DELAY, MAX_TAG_COUNT, TableChange,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -110,16 +112,29 @@ impl<B: Backend> Call<'_, B> {
         let change = TableChange::SetTimeToLive { attribute_name: attribute_name.clone(), is_enabled: *enabled };
         self.apply_change(name, change).await?;
         if !enabled {
-            tokio::time::sleep(crate::expiry::DISABLING_DELAY).await;
+            tokio::time::sleep(DISABLING_DELAY).await;
         }
         Ok(json!({ "TimeToLiveSpecification": input.time_to_live_specification }))
+    }
+
+    /// A client that has read `DISABLED` can rely on its expired items to stay.
+    async fn wait_for_pending_deletions(&self) -> ApiResult {
+        let response = self.server.backend.execute(ClientRequest::Catalog(CatalogRequest::GetExpiryDelay)).await?;
+        let ClientResponse::Catalog(CatalogResponse::ExpiryDelay(delay)) = response else {
+            return Err(ApiError::from_unexpected_response());
+        };
+        tokio::time::sleep(delay).await;
+        Ok(())
     }
 
     pub async fn describe_time_to_live(&self) -> ApiResult<Value> {
         let record = self.fetch_record(&self.decode_table_name()?).await?;
         let description = match &record.settings.time_to_live_attribute {
             Some(name) => json!({ "TimeToLiveStatus": "ENABLED", "AttributeName": name }),
-            None => json!({ "TimeToLiveStatus": "DISABLED" }),
+            None => {
+                self.wait_for_pending_deletions().await?;
+                json!({ "TimeToLiveStatus": "DISABLED" })
+            }
         };
         Ok(json!({ "TimeToLiveDescription": description }))
     }

@@ -190,7 +190,7 @@ fn create_rejection_error(rejection: WriteRejection) -> ApiError {
 }
 
 impl<B: Backend> Call<'_, B> {
-    /// Executes a write or a transaction that sends `size_bytes` of data, and withdraws it if its client disconnects.
+    /// Executes a write, a transaction or a table operation that sends `size_bytes` of data, and withdraws it if its client disconnects.
     pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
         let deadline = self.received_at + REQUEST_TIMEOUT;
         let disconnection = self.request.wait_for_disconnection();

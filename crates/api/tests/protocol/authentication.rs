@@ -209,6 +209,27 @@ fn test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome() {
     });
 }
 
+#[test]
+fn test_write_with_a_signed_invocation_id_expires_before_its_record() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        for (operation, signed_header, age_seconds, expected_name) in [
+            ("DeleteTable", "amz-sdk-invocation-id", 311, "InvalidSignatureException"),
+            ("DeleteTable", "amz-sdk-invocation-id", 200, "ResourceNotFoundException"),
+            ("DeleteTable", "content-type", 600, "ResourceNotFoundException"),
+            ("DescribeTable", "amz-sdk-invocation-id", 600, "ResourceNotFoundException"),
+        ] {
+            let target = format!("DynamoDB_20120810.{operation}");
+            let headers = [(signed_header, "id"), HOST, ("x-amz-target", &target)];
+            let time = SystemTime::now() - Duration::from_secs(age_seconds);
+            let body = r#"{"TableName":"items"}"#;
+            let request = encode_signed_body(create_signer("KEY", "secret"), "POST", "/", &headers, body, time);
+            let response = fixture.send_request(request).await;
+            assert_eq!(response.get_error_name(), expected_name, "operation={operation}, age_seconds={age_seconds}");
+        }
+    });
+}
+
 /// boto3 signs no invocation id, so these are also two of its calls in one second.
 #[test]
 #[should_panic(expected = "known issue 37")]

@@ -141,6 +141,7 @@ impl MemoryBackend {
             CatalogRequest::FindDeleted { .. } | CatalogRequest::RenewDeleted { .. } => unreachable!("a node sends it"),
             CatalogRequest::RecordRefusal { .. } => return CatalogResponse::Refusal(0),
             CatalogRequest::FindRefusal { .. } => return CatalogResponse::NotFound,
+            CatalogRequest::GetExpiryDelay => return CatalogResponse::ExpiryDelay(DISABLING_DELAY),
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }

@@ -91,6 +91,20 @@ fn test_write_is_withdrawn_when_its_client_disconnects() {
 }
 
 #[test]
+fn test_table_operation_is_withdrawn_when_its_client_disconnects() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.latency.set(Duration::from_secs(2));
+        let mut connection = fixture.open_connection();
+        connection.send_bytes(encode_request("DeleteTable", "", json!({ "TableName": TABLE }).to_string())).await;
+        sleep(Duration::from_secs(1)).await;
+        connection.0.shutdown().await.unwrap();
+        assert_eq!(read_statuses(&mut connection).await, [500]);
+        fixture.call_successfully("DescribeTable", json!({ "TableName": TABLE })).await;
+    });
+}
+
+#[test]
 fn test_write_is_not_submitted_if_its_client_disconnects_during_the_table_lookup() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
@@ -148,4 +162,14 @@ fn test_multi_key_read_has_one_deadline_for_its_sample_and_its_keys() {
             assert_eq!(started_at.elapsed(), REQUEST_TIMEOUT, "operation={operation}");
         });
     }
+}
+
+#[test]
+fn test_disabled_time_to_live_is_reported_after_its_last_deletion() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let started_at = Instant::now();
+        fixture.call_successfully("DescribeTimeToLive", json!({ "TableName": TABLE })).await;
+        assert!(started_at.elapsed() >= coppicedb_protocol::DISABLING_DELAY);
+    });
 }

@@ -39,3 +39,15 @@ fn test_mutation_gets_an_error_and_is_not_submitted() {
         assert_eq!(fixture.requests.take(), []);
     });
 }
+
+/// A client that has timed out and closed its connection sends the same FIN, and its write must be dropped.
+#[test]
+#[should_panic(expected = "known issue 133")]
+fn test_write_whose_client_still_reads_is_executed() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let put = json!({ "TableName": TABLE, "Item": build_key("a", 1) });
+        let response = call_and_half_close(&fixture, "PutItem", 1, put).await;
+        assert_eq!(response.status, 200, "known issue 133: body={}", response.body);
+    });
+}

@@ -12,9 +12,9 @@ use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
-    BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, GroupError, GroupId, JOB_TABLE_NAME,
-    LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange, TableRecord,
-    TableSettings, TryStatus, get_encoded_bytes, is_backup_state_table, is_valid_table_name,
+    BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, DISABLING_DELAY, GroupError, GroupId,
+    JOB_TABLE_NAME, LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange,
+    TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_backup_state_table, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc};
 
@@ -146,6 +146,9 @@ impl Controller {
                 self.record_refusal(context.store, call, &table_name, table_id)
             }
             CatalogRequest::FindRefusal { call } => find_refusal(context.store, call),
+            CatalogRequest::GetExpiryDelay => {
+                CatalogResponse::ExpiryDelay(self.expiry_disabled_at + DISABLING_DELAY - context.now)
+            }
             CatalogRequest::Update { name, changes, .. } => self.update_table(context, &name, changes),
             CatalogRequest::Delete { name, .. } => match self.find_table(&name) {
                 None => CatalogResponse::NotFound,
@@ -221,6 +224,9 @@ impl Controller {
         let Some(table) = self.find_table(name).or_else(ledger) else { return CatalogResponse::NotFound };
         if table.is_deleting {
             return CatalogResponse::InUse;
+        }
+        if changes.iter().any(|change| matches!(change, TableChange::SetTimeToLive { is_enabled: false, .. })) {
+            self.expiry_disabled_at = context.now;
         }
         let mut table = (*table).clone();
         if let Err(message) = changes.into_iter().try_for_each(|change| table.settings.apply_change(change)) {

@@ -47,6 +47,8 @@ pub struct Controller {
     record_expiry: call_records::RecordExpiry,
     /// When this leader first saw or last renewed each of the map's deleted tables, oldest first.
     deletion_times: VecDeque<(MonotonicTime, TableId)>,
+    /// When time to live was last disabled, or this leader started.
+    expiry_disabled_at: MonotonicTime,
     is_fully_replicated: bool,
     is_available: bool,
     /// Something has changed that can affect placement or a deletion.
@@ -71,6 +73,7 @@ impl Controller {
             watches: VecDeque::new(),
             deletions: Vec::new(),
             record_expiry: call_records::RecordExpiry::default(),
+            expiry_disabled_at: context.now,
             is_fully_replicated: false,
             is_available: false,
             has_changed: true,

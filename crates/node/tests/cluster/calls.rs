@@ -4,7 +4,8 @@ use crate::harness::{Cluster, TABLE_NAME, Table};
 use coppicedb_model::{Condition, TableId, Update, WriteKind, build_key};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
-    ClientResult, ItemWrite, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER, WriteTransaction,
+    ClientResult, DISABLING_DELAY, ItemWrite, TableChange, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER,
+    WriteTransaction,
 };
 use std::time::Duration;
 
@@ -277,6 +278,44 @@ fn test_withdrawn_write_is_not_sent_again() {
         assert!(cluster.wait_for_response(token).is_err(), "kind={kind:?}");
         assert_eq!(read_counter(&mut cluster, &table, kind), None, "kind={kind:?}");
     }
+}
+
+#[test]
+fn test_withdrawn_table_operation_is_not_sent_again() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 445, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    cluster.isolate_node(0);
+    cluster.advance_time(Duration::from_millis(1_500));
+    let deletion = CatalogRequest::Delete { name: TABLE_NAME.into(), call: CallIdentity::new(1, 1) };
+    let token = cluster.submit_request(0, ClientRequest::Catalog(deletion));
+    cluster.advance_time(Duration::from_millis(100));
+    cluster.get_node(0).withdraw_request(token);
+    cluster.advance_time(Duration::from_millis(1));
+    cluster.queued_frames.clear();
+    cluster.heal_network();
+    assert!(cluster.wait_for_response(token).is_err());
+    table.put_items(&mut cluster, 1, 0..1, 0);
+}
+
+#[test]
+fn test_controller_reports_how_long_expiry_can_still_delete() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 446, |_, _| {});
+    Table::create_table(&mut cluster);
+    let has_delay = |cluster: &mut Cluster| {
+        let response = cluster.execute_request(0, ClientRequest::Catalog(CatalogRequest::GetExpiryDelay)).unwrap();
+        response != ClientResponse::Catalog(CatalogResponse::ExpiryDelay(Duration::ZERO))
+    };
+    for is_enabled in [true, false] {
+        cluster.advance_time(DISABLING_DELAY);
+        let changes = vec![TableChange::SetTimeToLive { attribute_name: "expiry".into(), is_enabled }];
+        let call = CallIdentity::new(cluster.allocate_id() as u128, 1);
+        let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
+        cluster.execute_request(0, ClientRequest::Catalog(update)).unwrap();
+        assert_eq!(has_delay(&mut cluster), !is_enabled);
+    }
+    cluster.crash_node(0);
+    cluster.start_node(0);
+    assert!(has_delay(&mut cluster), "a new leader cannot know when time to live was disabled");
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub struct Router {
     pending_flushes: Vec<NodeId>,
     /// The requests whose clients no longer wait. A token stays until it is used again.
     withdrawn_tokens: FxHashSet<u64>,
+    /// The same for the tokens of [`Self::submit_call`].
+    withdrawn_call_tokens: FxHashSet<u64>,
     counters: RouterCounters,
     output: RouterOutput,
 }
@@ -79,6 +81,7 @@ impl Router {
             attempt_checks: AttemptChecks::default(),
             pending_flushes: Vec::new(),
             withdrawn_tokens: FxHashSet::default(),
+            withdrawn_call_tokens: FxHashSet::default(),
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
         }
@@ -103,6 +106,11 @@ impl Router {
         }
     }
 
+    /// Makes the call of [`Self::submit_call`] with `token` fail instead of being sent again.
+    pub fn withdraw_call(&mut self, token: u64) {
+        self.withdrawn_call_tokens.insert(token);
+    }
+
     /// Sends the idempotent `request` to the leader of `group_id`, retrying until `deadline`. It is never shed, and
     /// does not follow redirects. The result appears in [`RouterOutput::call_results`].
     pub fn submit_call(
@@ -113,6 +121,7 @@ impl Router {
         request: GroupRequest,
         deadline: MonotonicTime,
     ) {
+        self.withdrawn_call_tokens.remove(&token);
         self.calls.start_call(Owner::External { token }, group_id.into(), request, None, deadline);
         self.run_calls(context);
     }

@@ -162,7 +162,8 @@ impl Router {
         match owner {
             Owner::Client { token } => self.withdrawn_tokens.contains(&token),
             Owner::Operation { index, .. } => self.withdrawn_tokens.contains(&self.slots[index].token),
-            Owner::External { .. } | Owner::Detached => false,
+            Owner::External { token } => self.withdrawn_call_tokens.contains(&token),
+            Owner::Detached => false,
         }
     }
 

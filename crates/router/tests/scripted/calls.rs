@@ -140,6 +140,9 @@ fn test_group_without_leader_refuses_at_once_until_a_leader_answers() {
     assert_eq!(fixture.take_response(), None, "requests wait for an election");
 
     run_without_leader(&mut fixture, 300);
+    let early_responses: Vec<_> = std::iter::from_fn(|| fixture.take_response()).collect();
+    assert_eq!(early_responses.len(), 9, "all but two of the waiting requests end");
+    assert!(early_responses.iter().all(|response| matches!(response, Err(ClientError::Refused(_)))));
     fixture.submit_write(1, 1);
     assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
     fixture.submit_write(1, 2);
@@ -154,7 +157,7 @@ fn test_group_without_leader_refuses_at_once_until_a_leader_answers() {
     fixture.submit_write(1, 1);
     assert_eq!(
         (fixture.take_response(), fixture.router.get_counters().get_refusal_count(Limit::LeaderlessTime)),
-        (None, 2)
+        (None, 11)
     );
 }
 
