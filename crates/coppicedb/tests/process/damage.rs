@@ -3,9 +3,11 @@
 use crate::bank::Bank;
 use crate::client::Client;
 use crate::harness::{Cluster, assert_private_entries, wait_until};
+use crate::live_copies::{damage_copies, list_copies, list_settled_tables};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -13,33 +15,59 @@ const TABLE_NAME: &str = "documents";
 /// Enough for several checkpoints.
 const ITEM_COUNT: usize = 400;
 
+/// The ids from this one on are those of documents that a test writes in order to damage them.
+const FIRST_EXTRA_ID: usize = 1_000;
+
+/// Returns 60 KB for the first ten ids and the extra ones, and up to 100 KB for the others.
+pub fn build_text(id: usize) -> String {
+    format!("<{id}>").repeat(if id < FIRST_EXTRA_ID { 20_000 } else { 10_000 })
+}
+
 fn build_item(id: usize) -> Value {
-    json!({"id": {"N": id.to_string()}, "text": {"S": format!("<{id}>").repeat(20_000)}})
+    json!({"id": {"N": id.to_string()}, "text": {"S": build_text(id)}})
+}
+
+fn put_document(client: &mut Client, id: usize) {
+    client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": build_item(id)})).unwrap();
+}
+
+/// Returns the id and the group of each leaf of the documents.
+fn list_leaves(cluster: &Cluster) -> Vec<(u64, u64)> {
+    let tree = cluster.query_json(0, &format!("tree {TABLE_NAME}"));
+    let leaves = tree["partitions"].as_array().into_iter().flatten().filter(|row| row["kind"] != "forwarder");
+    leaves.map(|leaf| (leaf["id"].as_u64().unwrap(), leaf["group_id"].as_u64().unwrap())).collect()
+}
+
+/// Ends the heat splits of the documents, and splits and migrates their leaves until two groups have some.
+pub fn spread_documents(cluster: &Cluster) {
+    let limits = "--split-write-rate 1000000 --split-read-rate 1000000";
+    cluster.query_json(0, &format!("admin set-limits {TABLE_NAME} {limits}"));
+    wait_until("two groups have documents", || {
+        let leaves = list_leaves(cluster);
+        let Some(&(leaf_id, first_group_id)) = leaves.first() else { return false };
+        let is_spread = leaves.iter().any(|&(_, group_id)| group_id != first_group_id);
+        if !is_spread {
+            let operation = if leaves.len() == 1 { "split" } else { "migrate" };
+            cluster.query_json(0, &format!("admin {operation} {TABLE_NAME} {leaf_id}"));
+        }
+        is_spread
+    });
 }
 
 pub fn put_documents(mut client: Client) {
     client.create_table(TABLE_NAME);
-    write_documents(client);
-}
-
-/// Keeps the documents in one leaf. A migration leaves an obsolete copy, whose damage only the scrubber finds.
-pub fn put_unsplit_documents(cluster: &Cluster) {
-    cluster.create_client().create_table(TABLE_NAME);
-    cluster.query_json(0, &format!("admin set-limits {TABLE_NAME} --split-write-rate 1000000"));
-    write_documents(cluster.create_client());
-}
-
-fn write_documents(mut client: Client) {
     // The checkpoints then hold a finished transaction.
     let put = json!({"Put": {"TableName": TABLE_NAME, "Item": build_item(0)}});
     client.call_operation("TransactWriteItems", &json!({"TransactItems": [put]})).unwrap();
-    for id in 1..ITEM_COUNT {
-        client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": build_item(id)})).unwrap();
-    }
+    (1..ITEM_COUNT).for_each(|id| put_document(&mut client, id));
 }
 
-pub fn assert_documents(mut client: Client) {
-    for id in 0..ITEM_COUNT {
+pub fn assert_documents(client: Client) {
+    assert_document_range(client, 0..ITEM_COUNT);
+}
+
+fn assert_document_range(mut client: Client, ids: Range<usize>) {
+    for id in ids {
         let request = json!({"TableName": TABLE_NAME, "Key": {"id": {"N": id.to_string()}}});
         assert!(client.call_operation("GetItem", &request).unwrap()["Item"] == build_item(id), "id={id}");
     }
@@ -83,36 +111,67 @@ fn count_quarantines(cluster: &Cluster) -> usize {
     cluster.nodes.iter().filter(|node| !find_paths(&node.data_dir, "damaged-").is_empty()).count()
 }
 
-/// Damages three documents on each node, and checks the data and the replicas.
-fn check_damage_under_load(cluster: &Cluster) {
-    let mut bank = Bank::start_load(|| cluster.create_client());
+/// Writes nine documents, damages three in the table files of each node, and checks the data and the replicas. Returns
+/// the damaged ranges and the repaired bytes, or `None` if a migration or a compaction can have made a copy obsolete.
+fn damage_new_documents(cluster: &Cluster, first_id: usize) -> Option<[f64; 2]> {
+    let sum_metrics =
+        || ["coppice_damaged_ranges_total", "coppice_repaired_bytes_total"].map(|name| cluster.sum_metric(name));
+    let (mut client, leaves, ids) = (cluster.create_client(), list_leaves(cluster), first_id..first_id + 9);
+    ids.clone().for_each(|id| put_document(&mut client, id));
+    let mut filler_ids = (0..ITEM_COUNT).cycle();
+    wait_until("each node has checkpointed the documents", || {
+        filler_ids.by_ref().take(50).for_each(|id| put_document(&mut client, id));
+        cluster.nodes.iter().all(|node| {
+            let copies = list_copies(&node.data_dir);
+            ids.clone().all(|id| copies.iter().any(|copy| copy.id == id))
+        })
+    });
     cluster.assert_replicas_equal();
-    (0..9).for_each(|index| damage_document(&cluster.nodes[index % 3].data_dir, ".sst", index));
+    let old_sums = sum_metrics();
+    let mut are_copies_live = !leaves.is_empty();
+    for (index, node) in cluster.nodes.iter().enumerate() {
+        wait_until("no compaction runs", || list_settled_tables(&node.data_dir).is_some());
+        let tables = list_settled_tables(&node.data_dir);
+        let copies = list_copies(&node.data_dir);
+        are_copies_live &= ids.clone().skip(index).step_by(3).all(|id| damage_copies(&copies, id));
+        are_copies_live &= tables.is_some() && tables == list_settled_tables(&node.data_dir);
+    }
+    assert_document_range(cluster.create_client(), ids);
     assert_documents(cluster.create_client());
-    bank.wait_for_progress();
-    bank.assert_balances(cluster.create_client());
     cluster.assert_replicas_equal();
     assert_eq!(count_quarantines(cluster), 0);
+    let sums = sum_metrics();
+    (are_copies_live && list_leaves(cluster) == leaves).then(|| [0, 1].map(|index| sums[index] - old_sums[index]))
 }
 
-#[test]
-fn test_flipped_bits_in_split_and_migrated_leaves_lose_nothing_under_load() {
-    let cluster = Cluster::start_default();
-    put_documents(cluster.create_client());
-    check_damage_under_load(&cluster);
-    let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
-    assert!((60e3..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
+/// Asserts that nine damaged documents are each found, and cost less than `max_repaired_bytes`.
+fn assert_repair_of_live_copies(cluster: &Cluster, max_repaired_bytes: f64) {
+    let mut first_ids = (FIRST_EXTRA_ID..).step_by(9).take(20);
+    let [range_count, repaired_bytes] = first_ids.find_map(|first_id| damage_new_documents(cluster, first_id)).unwrap();
+    assert!(range_count >= 9.0, "range_count={range_count}");
+    // The nine documents have 540 KB. The three stores hold 120 MB.
+    assert!((540e3..max_repaired_bytes).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
 }
 
 #[test]
 fn test_flipped_bits_on_every_running_node_are_repaired_under_load() {
     let cluster = Cluster::start_default();
-    put_unsplit_documents(&cluster);
-    check_damage_under_load(&cluster);
-    assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 9.0);
-    // The nine documents have 540 KB. The key range of a block can have more. The three stores hold 120 MB.
-    let repaired_bytes = cluster.sum_metric("coppice_repaired_bytes_total");
-    assert!((540e3..20e6).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
+    put_documents(cluster.create_client());
+    spread_documents(&cluster);
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    assert_repair_of_live_copies(&cluster, 20e6);
+    bank.wait_for_progress();
+    bank.assert_balances(cluster.create_client());
+    cluster.assert_replicas_equal();
+    assert_eq!(count_quarantines(&cluster), 0);
+}
+
+#[test]
+fn test_flipped_bits_in_migrated_leaves_of_an_idle_cluster_cost_less_than_5_megabytes() {
+    let cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    spread_documents(&cluster);
+    assert_repair_of_live_copies(&cluster, 5e6);
 }
 
 #[test]

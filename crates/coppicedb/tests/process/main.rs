@@ -13,6 +13,7 @@ mod failures;
 mod gateway_only;
 mod harness;
 mod health;
+mod live_copies;
 mod partial_partition;
 mod salvage;
 mod security;

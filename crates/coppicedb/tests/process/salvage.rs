@@ -2,10 +2,11 @@
 
 use crate::bank::{Bank, TABLE_NAME};
 use crate::client::Client;
-use crate::damage::{assert_documents, damage_document, put_documents, put_unsplit_documents};
-use crate::harness::{Cluster, wait_until};
+use crate::damage::{assert_documents, damage_document, put_documents, spread_documents};
+use crate::harness::{Cluster, Sandbox, wait_until};
+use crate::live_copies::damage_checkpointed_document;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::{fs, thread};
@@ -60,48 +61,14 @@ fn test_removed_node_that_returns_with_its_data_restores_the_quorum() {
     bank.assert_balances(Client::new(vec![cluster.nodes[0].api_url.clone()]));
 }
 
-#[test]
-fn test_salvage_from_one_damaged_node_needs_a_flag_for_missing_ranges_and_one_for_unverified_tables() {
-    let mut cluster = Cluster::start_default();
-    cluster.wait_until_healthy();
-    // Of three tables in consecutive groups, one shares its group with neither the documents nor the ledger.
-    (0..3).for_each(|index| cluster.create_client().create_table(&format!("idle-{index}")));
-    put_unsplit_documents(&cluster);
-    cluster.assert_replicas_equal();
-    for signal in [Signal::STOP, Signal::KILL] {
-        (0..3).for_each(|index| cluster.signal_node(index, signal));
-    }
-    let directory = cluster.nodes[0].data_dir.clone();
-    cluster.stop_supervisor();
-    damage_document(&directory, ".sst", 1);
-
-    let new_cluster = Cluster::start_default();
-    let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
-    cluster.sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
-    for expected_text in ["pass --allow-partial-transactions", "\"idle-"] {
-        cluster.sandbox.expect_failure(&format!("{command} --allow-missing-ranges"), expected_text);
-    }
-    assert_eq!(new_cluster.create_client().call_operation("ListTables", &json!({})).unwrap()["TableNames"], json!([]));
-    cluster.sandbox.expect_success(&format!("{command} --data-dir node-1"));
-    assert_documents(new_cluster.create_client());
+fn build_key(id: usize) -> Value {
+    json!({"id": {"N": id.to_string()}})
 }
 
-#[test]
-fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_keeps_trades_whole() {
+/// Runs trades that put `2 * id` and `2 * id + 1` into `table_names`, and kills all nodes at once under that load.
+/// Returns the ids of the acknowledged trades.
+fn kill_during_trades(cluster: &mut Cluster, table_names: [&str; 2]) -> Vec<usize> {
     const TRADER_COUNT: usize = 8;
-    let mut cluster = Cluster::start_default();
-    put_documents(cluster.create_client());
-    ["trades", "idle"].into_iter().for_each(|name| cluster.create_client().create_table(name));
-    let build_key = |id: usize| json!({"id": {"N": id.to_string()}});
-    let update = json!({
-        "TableName": "trades",
-        "Key": build_key(1 << 40),
-        "UpdateExpression": "ADD gold :price",
-        "ExpressionAttributeValues": {":price": {"N": "100"}},
-    });
-    let put = json!({"TableName": "trades", "Item": build_key((1 << 40) + 1)});
-    let payment = json!({"TransactItems": [{"Update": update}, {"Put": put}], "ClientRequestToken": "payment"});
-    cluster.create_client().call_operation("TransactWriteItems", &payment).unwrap();
     let acknowledged_ids = Mutex::new(Vec::new());
     thread::scope(|scope| {
         for trader_index in 0..TRADER_COUNT {
@@ -109,8 +76,8 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
             let acknowledged_ids = &acknowledged_ids;
             scope.spawn(move || {
                 for id in (trader_index..).step_by(TRADER_COUNT) {
-                    let puts =
-                        [2 * id, 2 * id + 1].map(|id| json!({"Put": {"TableName": "trades", "Item": build_key(id)}}));
+                    let build_put = |side| json!({"TableName": table_names[side], "Item": build_key(2 * id + side)});
+                    let puts = [0, 1].map(|side| json!({"Put": build_put(side)}));
                     match client.send_try("TransactWriteItems", &json!({"TransactItems": puts}), id as u128, 1) {
                         Some((200, _)) => acknowledged_ids.lock().unwrap().push(id),
                         Some(_) => {}
@@ -124,8 +91,87 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
             (0..3).for_each(|index| cluster.signal_node(index, signal));
         }
     });
-    let directories: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.clone()).collect();
     cluster.stop_supervisor();
+    acknowledged_ids.into_inner().unwrap()
+}
+
+fn scan_ids(cluster: &Cluster, table_name: &str) -> BTreeSet<usize> {
+    let page = cluster.create_client().call_operation("Scan", &json!({"TableName": table_name})).unwrap();
+    assert_eq!(page.get("LastEvaluatedKey"), None);
+    page["Items"].as_array().unwrap().iter().map(|item| item["id"]["N"].as_str().unwrap().parse().unwrap()).collect()
+}
+
+/// Returns the tables of which a `command` that must fail says that they lack key ranges.
+fn list_incomplete_tables(sandbox: &Sandbox, command: &str) -> BTreeSet<String> {
+    let output = sandbox.run_command(command);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && stderr.contains("add another --data-dir"), "stderr={stderr}");
+    let Some((_, list)) = stderr.split_once("lack key ranges of tables=") else { return BTreeSet::new() };
+    serde_json::from_str(list.split_inclusive(']').next().unwrap()).unwrap()
+}
+
+#[test]
+fn test_salvage_of_one_damaged_node_after_a_kill_under_load_needs_both_flags_and_names_each_half_trade() {
+    let mut cluster = Cluster::start_in(Sandbox::new(), "--split-write-rate 1000000");
+    cluster.wait_until_healthy();
+    // Each group gets a table, and the documents, the trades and the ledger leave some groups without a transaction.
+    (0..12).for_each(|index| cluster.create_client().create_table(&format!("idle-{index}")));
+    put_documents(cluster.create_client());
+    spread_documents(&cluster);
+    let table_names = ["sellers", "buyers"];
+    table_names.into_iter().for_each(|name| cluster.create_client().create_table(name));
+    cluster.assert_replicas_equal();
+    kill_during_trades(&mut cluster, table_names);
+    let sandbox = &cluster.sandbox;
+    damage_checkpointed_document(&sandbox.get_path("node-0"), &sandbox.get_path("intact"));
+
+    let new_cluster = Cluster::start_default();
+    let command = format!("salvage --endpoint {} --data-dir", new_cluster.nodes[0].api_url);
+    // One node also lacks a range whose migration has just ended.
+    let mut expected_tables = list_incomplete_tables(sandbox, &format!("{command} intact"));
+    expected_tables.insert("documents".into());
+    assert_eq!(list_incomplete_tables(sandbox, &format!("{command} node-0")), expected_tables);
+    let command = format!("{command} node-0 --allow-missing-ranges");
+    ["pass --allow-partial-transactions", "\"idle-"]
+        .into_iter()
+        .for_each(|text| sandbox.expect_failure(&command, text));
+    assert_eq!(new_cluster.create_client().call_operation("ListTables", &json!({})).unwrap()["TableNames"], json!([]));
+
+    let output = sandbox.expect_success(&format!("{command} --allow-partial-transactions --json"));
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let ids = BTreeSet::from_iter(table_names.into_iter().flat_map(|name| scan_ids(&new_cluster, name)));
+    assert!(!ids.is_empty() && report["has_all_tokens"] == false, "report={report}");
+    for id in ids.iter().filter(|&id| !ids.contains(&(id ^ 1))) {
+        let key = json!({"table": table_names[id % 2], "hash_key": id.to_string()});
+        let mut transactions = report["undecided_transactions"].as_array().unwrap().iter();
+        let is_listed = transactions.any(|transaction| transaction["applied_keys"].as_array().unwrap().contains(&key));
+        let other_name = table_names[(id ^ 1) % 2];
+        let is_named = report["unverified_tables"][other_name].is_string() || expected_tables.contains(other_name);
+        assert!(is_listed || is_named, "id={id}, report={report}");
+    }
+
+    let other_cluster = Cluster::start_default();
+    let endpoint = &other_cluster.nodes[0].api_url;
+    sandbox.expect_success(&format!("salvage --data-dir node-0 --data-dir node-1 --endpoint {endpoint}"));
+    assert_documents(other_cluster.create_client());
+}
+
+#[test]
+fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_keeps_trades_whole() {
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    ["trades", "idle"].into_iter().for_each(|name| cluster.create_client().create_table(name));
+    let update = json!({
+        "TableName": "trades",
+        "Key": build_key(1 << 40),
+        "UpdateExpression": "ADD gold :price",
+        "ExpressionAttributeValues": {":price": {"N": "100"}},
+    });
+    let put = json!({"TableName": "trades", "Item": build_key((1 << 40) + 1)});
+    let payment = json!({"TransactItems": [{"Update": update}, {"Put": put}], "ClientRequestToken": "payment"});
+    cluster.create_client().call_operation("TransactWriteItems", &payment).unwrap();
+    let directories: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.clone()).collect();
+    let acknowledged_ids = kill_during_trades(&mut cluster, ["trades"; 2]);
     (0..2).for_each(|index| damage_document(&directories[index], ".sst", index));
     fs::create_dir(directories[1].join("damaged-1")).unwrap();
     // As a node does, this moves the store and copies the log.
@@ -153,10 +199,7 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     let invalid_tokens = json!({"encoded_tokens": [1, 0, 0, 0, 0, 0]});
     let response = crate::client::send_post(&new_cluster.nodes[0].api_url, "/admin/load_tokens", &invalid_tokens);
     assert!(response.unwrap()["message"].as_str().unwrap().contains("not a list of tokens"));
-    let page = new_cluster.create_client().call_operation("Scan", &json!({"TableName": "trades"})).unwrap();
-    assert_eq!(page.get("LastEvaluatedKey"), None);
-    let parse_id = |item: &serde_json::Value| item["id"]["N"].as_str().unwrap().parse().unwrap();
-    let ids: BTreeSet<usize> = page["Items"].as_array().unwrap().iter().map(parse_id).collect();
+    let ids = scan_ids(&new_cluster, "trades");
     assert_eq!(ids.iter().find(|&id| !ids.contains(&(id ^ 1))), None);
-    assert_eq!(acknowledged_ids.into_inner().unwrap().into_iter().find(|id| !ids.contains(&(2 * id))), None);
+    assert_eq!(acknowledged_ids.into_iter().find(|id| !ids.contains(&(2 * id))), None);
 }

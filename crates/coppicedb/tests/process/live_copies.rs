@@ -1,0 +1,103 @@
+//! Damages the copy of a document that its replica reads, and not only one that a migration has left behind.
+
+use crate::damage::{build_text, find_paths};
+use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_storage::{Storage, StorageConfig};
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+/// The entries of two adjacent documents differ from their texts by less than this.
+const MAX_ENTRY_OVERHEAD_BYTES: usize = 150;
+/// The zeros that precede the checkpoint metadata, whose Raft entries can hold a document too.
+static SENTINEL_VALUE: [u8; 8 << 10] = [0; 8 << 10];
+
+/// The text of one document in a file.
+pub struct DocumentCopy {
+    pub id: usize,
+    path: PathBuf,
+    offset: usize,
+    /// Documents precede and follow it directly, so the key range of its block is within the table.
+    is_between_documents: bool,
+}
+
+/// Returns the offset and the id of each whole text in `contents`.
+fn find_texts(contents: &[u8]) -> Vec<(usize, usize)> {
+    let parse_id = |bytes: &[u8]| {
+        let digits = bytes.strip_prefix(b"<")?.get(..6)?.split(|byte| *byte == b'>').next()?;
+        let id = str::from_utf8(digits).ok()?.parse().ok()?;
+        let is_start = bytes.starts_with(format!("<{id}><{id}>").as_bytes());
+        (is_start && bytes.starts_with(build_text(id).as_bytes())).then_some(id)
+    };
+    let mut texts = Vec::new();
+    let mut offset = 0;
+    while offset < contents.len() {
+        let id = parse_id(&contents[offset..]);
+        texts.extend(id.map(|id| (offset, id)));
+        offset += id.map_or(1, |id| build_text(id).len());
+    }
+    texts
+}
+
+/// Returns the documents in the data blocks of the table files below `data_directory`.
+pub fn list_copies(data_directory: &Path) -> Vec<DocumentCopy> {
+    let mut copies = Vec::new();
+    for path in find_paths(data_directory, ".sst") {
+        let contents = fs::read(&path).unwrap_or_default();
+        let metadata_offset =
+            contents.windows(SENTINEL_VALUE.len()).position(|bytes| bytes[0] == 0 && bytes == SENTINEL_VALUE);
+        let texts = find_texts(&contents[..metadata_offset.unwrap_or(contents.len())]);
+        let precedes_document = |index: usize| {
+            let (offset, id) = texts[index];
+            let max_offset = offset + build_text(id).len() + MAX_ENTRY_OVERHEAD_BYTES;
+            texts.get(index + 1).is_some_and(|(next_offset, _)| *next_offset < max_offset)
+        };
+        for (index, &(offset, id)) in texts.iter().enumerate() {
+            let is_between_documents = index > 0 && precedes_document(index - 1) && precedes_document(index);
+            copies.push(DocumentCopy { id, path: path.clone(), offset, is_between_documents });
+        }
+    }
+    copies
+}
+
+/// Flips two bits of each of `copies` that is the document `id`. Returns false if the file of one is gone.
+pub fn damage_copies(copies: &[DocumentCopy], id: usize) -> bool {
+    copies.iter().filter(|copy| copy.id == id).all(|copy| {
+        let file = fs::File::options().write(true).open(&copy.path);
+        file.map(|file| file.write_all_at(&[b'<' ^ 3], copy.offset as u64).unwrap()).is_ok()
+    })
+}
+
+/// Returns the table files of a running node, unless a compaction is writing or deleting one. Only live tables have
+/// metadata files.
+pub fn list_settled_tables(data_directory: &Path) -> Option<BTreeSet<PathBuf>> {
+    let paths = BTreeSet::from_iter(find_paths(data_directory, ".sst"));
+    paths.iter().all(|path| path.with_extension("metadata").exists()).then_some(paths)
+}
+
+/// Returns the documents that a stopped node would take from its log or its state. It opens, and so changes, `directory`.
+fn list_logged_documents(directory: &Path) -> BTreeSet<usize> {
+    const MEMORY_BYTES: u64 = 64 << 20;
+    let runtime_directory = tempfile::tempdir().unwrap();
+    let mut ids = BTreeSet::new();
+    for shard in [directory.to_owned()].into_iter().chain(find_paths(directory, "shard-")) {
+        let disk = open_disk(&shard, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
+        let recovery = Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(MEMORY_BYTES)).unwrap().recovery;
+        let records = recovery.records.iter().chain(&recovery.checkpoint_state);
+        ids.extend(records.flat_map(|record| find_texts(record)).map(|(_, id)| id));
+    }
+    ids
+}
+
+/// Copies the stopped node in `data_directory` to `intact_directory`. Then damages each copy of a document that only
+/// its table files have, so that one of them is live wherever its leaf is.
+pub fn damage_checkpointed_document(data_directory: &Path, intact_directory: &Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(command.arg("-r").args([data_directory, intact_directory]).status().unwrap().success());
+    let mut excluded_ids = list_logged_documents(intact_directory);
+    let copies = list_copies(data_directory);
+    excluded_ids.extend(copies.iter().filter(|copy| !copy.is_between_documents).map(|copy| copy.id));
+    let id = copies.iter().map(|copy| copy.id).find(|id| !excluded_ids.contains(id)).unwrap();
+    assert!(damage_copies(&copies, id));
+}
