@@ -12,7 +12,19 @@ An intent in such a group whose token may have expired is now listed too.
 Tokens are loaded after the items, as in a [restore](7013-restore-drops-tokens.md), with those of the ledger intents that the salvage commits. A token is left out unless its trade is known to be whole: by
 its stored events, or because it committed before the time up to which every table is complete. The salvage warns if it leaves one out.
 
+**Found later,** by a review of what the report calls whole. The first was reproduced with nine nodes, and the second with one group's store:
+
+- The last entries of a minority can be a deposed leader's. Its vote can be above the timestamp of a trade that only its successor prepared, which then passed for applied, and kept its token.
+- Such a leader can also release an intent that its successor has committed ([bug 44](7044-stale-read-from-deposed-leader.md)).
+- `has_all_tokens` was true although the ledger's replica could lag, and a lost high-water mark counted as zero.
+
+A group's time of completeness now comes only from entries that are known to be committed, and stays below each intent that a later entry releases. Only a majority of the ledger has all tokens.
+
+**Why the keys cannot be listed.** A trade writes `a` in group A and `b` in group B, and A checkpoints after its end. B's replica stopped before the prepare. In a second history the trade writes `a` and `c`.
+Both leave the same directories, since a token has only a digest. A list would need the keys of every past trade on each participant, for as long as any replica of another group can lag, which has no bound.
+So the table is named, and the salvage stops without the flag.
+
 **Cost.** An idle group looks the same, so most salvages from a minority need the flag. The process test of a salvage from one node passes it.
 
-**Tests.** `test_salvage_names_a_table_whose_partial_trades_it_cannot_list` in `crates/node/tests/cluster/salvage_reports.rs`. The two tests of trades in `salvage.rs` compare the tokens with the trades at 400 moments,
+**Tests.** `test_uncommitted_vote_of_a_deposed_leader_hides_no_half_trade`, `test_uncommitted_release_of_an_intent_leaves_its_group_unverified`, and `test_salvage_names_a_table_whose_partial_trades_it_cannot_list` in `crates/node/tests/cluster/salvage_reports.rs`. The two tests of trades in `salvage.rs` compare the tokens with the trades at 400 moments,
 and the last process test of salvage repeats a trade.

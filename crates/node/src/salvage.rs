@@ -10,7 +10,7 @@ use crate::Node;
 use coppicedb_controller::Controller;
 use coppicedb_model::{Direction, Item, KeyRange, TableId};
 use coppicedb_partition::{
-    INTENT_LOG_COLUMN, ITEM_COLUMN, RangeCopy, ResolvedIntents, SalvagedGroup, UndecidedTransaction,
+    CommittedPrepares, INTENT_LOG_COLUMN, ITEM_COLUMN, RangeCopy, ResolvedIntents, SalvagedGroup, UndecidedTransaction,
     list_stored_ranges, list_stored_tokens, read_high_water, resolve_intents,
 };
 use coppicedb_protocol::{ArchivedToken, ClusterMap, GroupId, GroupStore, RangeMap, TableRecord, Timestamp};
@@ -57,11 +57,18 @@ impl Salvage {
             groups.iter().map(|(&group_id, replicas)| (group_id, find_history_start(replicas))).collect();
         let create_store = |(group_id, replicas)| (group_id, SalvagedStore::new(replicas, INTENT_LOG_COLUMN));
         let mut stores: BTreeMap<_, _> = groups.into_iter().map(create_store).collect();
+        let mut prepares = Vec::new();
+        for store in stores.values_mut() {
+            prepares.push(CommittedPrepares::load(store));
+            store.apply_uncommitted_entries();
+        }
         let (sources, stored_ranges) = choose_sources(&mut stores);
 
-        let groups = stores.iter_mut().map(|(&group_id, store)| {
+        let groups = stores.iter_mut().zip(prepares).map(|((&group_id, store), prepares)| {
             let is_current = store.has_quorum();
-            (group_id, SalvagedGroup::load(store, is_current, history_starts[&group_id]))
+            let history_start =
+                history_starts[&group_id].unwrap_or_else(|| read_high_water(|column, key| store.get(column, key)));
+            (group_id, SalvagedGroup::load(store, is_current, prepares, history_start))
         });
         let resolved_intents = resolve_intents(groups.collect(), &|key| sources.get(key).map(|(_, source)| source.0));
         let mut salvage = Self {
@@ -110,12 +117,17 @@ impl Salvage {
 
     /// Returns a time if `table` can lack its part of later transactions that no undecided one names.
     pub fn find_unverified_time(&self, table: &TableRecord) -> Option<Timestamp> {
+        let group_ids = self.list_source_groups(table);
+        group_ids.iter().filter_map(|group_id| self.resolved_intents.unverified_groups.get(group_id)).min().copied()
+    }
+
+    fn list_source_groups(&self, table: &TableRecord) -> Vec<GroupId> {
         let range = table.id.get_range();
         let mut group_ids: Vec<_> = self.sources.iter_overlapping(&range).map(|(_, source)| source.0).collect();
         if group_ids.is_empty() {
             group_ids.push(table.root_group_id);
         }
-        group_ids.iter().filter_map(|group_id| self.resolved_intents.unverified_groups.get(group_id)).min().copied()
+        group_ids
     }
 
     /// Returns the data groups of which the nodes have no replica, or have lost records other than items.
@@ -163,7 +175,10 @@ impl Salvage {
             return Ok(false);
         }
         let ledger = self.map.tables.get(&TableId::LEDGER);
-        let mut has_all_tokens = ledger.is_none_or(|ledger| self.is_table_complete(ledger));
+        let has_quorum = |group_id| self.stores.get(&group_id).is_some_and(SalvagedStore::has_quorum);
+        let mut has_all_tokens = ledger.is_none_or(|ledger| {
+            self.is_table_complete(ledger) && self.list_source_groups(ledger).into_iter().all(has_quorum)
+        });
         let complete_until = self.iterate_tables().filter_map(|table| self.find_unverified_time(table)).min();
         let verdicts = &self.resolved_intents.token_verdicts;
         let mut visit_whole_tokens = |mut tokens: Vec<ArchivedToken>| {
@@ -212,16 +227,24 @@ impl Salvage {
 /// Returns the map of the controller's `replicas` and whether they are a quorum, or `None` if a part of it is lost.
 fn read_catalog(replicas: Vec<SalvagedReplica>) -> Result<Option<(Arc<ClusterMap>, bool)>, StorageError> {
     let mut store = SalvagedStore::new(replicas, INTENT_LOG_COLUMN);
+    store.apply_uncommitted_entries();
     let map = Controller::read_stored_map(&mut store);
     store.check_failure()?;
     Ok(map.filter(|_| store.iterate_unreadable_ranges().next().is_none()).map(|map| (map, store.has_quorum())))
 }
 
-/// Returns a timestamp above the commits whose events any of a data group's `replicas` has deleted.
-fn find_history_start(replicas: &[SalvagedReplica]) -> Timestamp {
-    let read_start =
-        |replica: &SalvagedReplica| read_high_water(|column, key| replica.read_checkpointed_value(column, key));
-    replicas.iter().map(read_start).max().unwrap_or_default()
+/// Returns a timestamp above the commits whose events any of a data group's `replicas` has deleted, or `None` if one
+/// has lost its record of that.
+fn find_history_start(replicas: &[SalvagedReplica]) -> Option<Timestamp> {
+    let mut is_lost = false;
+    let read_start = |replica: &SalvagedReplica| {
+        read_high_water(|column, key| {
+            let value = replica.read_checkpointed_value(column, key);
+            is_lost |= value.is_none();
+            value.flatten()
+        })
+    };
+    replicas.iter().map(read_start).max().filter(|_| !is_lost)
 }
 
 /// Returns the group with the best copy of each range, and whether that copy is complete. Also returns the ranges of

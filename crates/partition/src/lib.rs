@@ -27,6 +27,7 @@ pub use leader::PartitionLeader;
 pub use migration::{RangeCopy, list_stored_ranges};
 pub use retention::RecordIndexSize;
 pub use salvage::{
-    ResolvedIntents, SalvagedGroup, TokenVerdicts, UndecidedTransaction, list_stored_tokens, resolve_intents,
+    CommittedPrepares, ResolvedIntents, SalvagedGroup, TokenVerdicts, UndecidedTransaction, list_stored_tokens,
+    resolve_intents,
 };
 pub use state::read_high_water;

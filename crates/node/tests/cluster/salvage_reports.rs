@@ -1,9 +1,10 @@
 //! What a salvage vouches for, with late maps, quarantined copies and lagging replicas.
 
 use crate::harness::*;
-use crate::salvage::{assert_items, list_items, open_node, open_salvage};
+use crate::salvage::{assert_items, count_tokens, list_items, open_node, open_salvage};
 use coppicedb_node::{Node, Salvage};
 use coppicedb_protocol::*;
+use coppicedb_storage::StorageError;
 use coppicedb_storage::memory::DiskImage;
 use std::time::Duration;
 
@@ -95,13 +96,7 @@ fn test_quarantined_copy_supplies_keys_and_counts_for_no_majority() {
 
 #[test]
 fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
-    let mut cluster = Cluster::bootstrap_cluster(9, 95, |_, _| {});
-    let sellers = Table::create_table(&mut cluster);
-    let map = cluster.get_node(0).get_map().clone();
-    let list_members = |table: &Table| map.groups[&table.0.root_group_id].members.clone();
-    let mut tables = (0..100).map(|index| create_named_table(&mut cluster, format!("table-{index}"), &sellers));
-    let buyers =
-        tables.find(|table| list_members(table).iter().all(|id| !list_members(&sellers).contains(id))).unwrap();
+    let (mut cluster, sellers, buyers) = create_disjoint_tables();
     buyers.put_items(&mut cluster, 0, 1..2, 0);
     cluster.advance_time(Duration::from_secs(3));
     let [seller_node, buyer_node] = [&sellers, &buyers].map(|table| cluster.find_leader(table.0.root_group_id));
@@ -136,4 +131,61 @@ fn test_salvage_names_a_group_whose_leaf_records_are_lost_and_copies_its_items()
     let mut salvage = open_salvage(&[&disk.create_image()]);
     assert!(!salvage.is_table_complete(&table.0) && salvage.list_missing_groups().contains(&table.0.root_group_id));
     assert_eq!(count_items(&mut salvage, &table), 30);
+}
+
+/// Returns nine nodes, and two tables whose groups share no node.
+fn create_disjoint_tables() -> (Cluster, Table, Table) {
+    let mut cluster = Cluster::bootstrap_cluster(9, 95, |_, _| {});
+    let sellers = Table::create_table(&mut cluster);
+    let map = cluster.get_node(0).get_map().clone();
+    let list_members = |table: &Table| map.groups[&table.0.root_group_id].members.clone();
+    let mut tables = (0..100).map(|index| create_named_table(&mut cluster, format!("table-{index}"), &sellers));
+    let buyers =
+        tables.find(|table| list_members(table).iter().all(|id| !list_members(&sellers).contains(id))).unwrap();
+    (cluster, sellers, buyers)
+}
+
+#[test]
+fn test_uncommitted_vote_of_a_deposed_leader_hides_no_half_trade() {
+    let (mut cluster, sellers, buyers) = create_disjoint_tables();
+    buyers.put_items(&mut cluster, 0, 1..2, 0);
+    let members = cluster.get_node(0).get_map().groups[&buyers.0.root_group_id].members.clone();
+    let old_leader = cluster.find_leader(buyers.0.root_group_id);
+    let gateway = cluster.find_leader(sellers.0.root_group_id);
+    buyers.assert_values(&mut cluster, old_leader, 1..2, 0);
+    cluster.advance_time(Duration::from_secs(30));
+
+    cluster.isolate_node(old_leader);
+    cluster.submit_request(old_leader, buyers.create_transaction(1, vec![buyers.create_write(2, 1)]));
+    cluster.advance_time(Duration::from_millis(100));
+    // The restart sets the other clocks back, so the trade gets an earlier timestamp than that vote.
+    (0..9).for_each(|index| cluster.crash_node(index));
+    (0..9).filter(|&index| index != old_leader).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(Duration::from_secs(5));
+    let trade = sellers.create_transaction(2, vec![sellers.create_write(0, 1), buyers.create_write(1, 1)]);
+    crate::assert_committed(&cluster.execute_request(gateway, trade));
+    cluster.advance_time(Duration::from_secs(3));
+
+    let survivors = cluster.iterate_nodes().filter(|(_, node)| !members.contains(&node.get_node_id()));
+    let indexes = survivors.map(|(index, _)| index).chain([old_leader]);
+    let images: Vec<_> = indexes.map(|index| cluster.disks[index].create_image()).collect();
+    let mut salvage = open_salvage(&Vec::from_iter(&images));
+    assert_eq!(list_items(&mut salvage), [create_item(0, 1), create_item(1, 0)]);
+    let transactions = salvage.get_undecided_transactions();
+    let is_listed = transactions.iter().any(|listed| listed.unapplied_keys.contains(&buyers.build_key(1)));
+    assert!(is_listed, "transactions={transactions:?}");
+    assert_eq!(count_tokens(&mut salvage), 0);
+}
+
+#[test]
+fn test_salvage_without_a_majority_of_the_ledger_does_not_claim_all_tokens() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 98, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 0);
+    cluster.advance_time(Duration::from_secs(1));
+    let lagging_image = cluster.disks[0].create_image();
+    crate::assert_committed(&cluster.execute_request(0, table.create_transaction(1, vec![table.create_write(0, 1)])));
+    let has_all_tokens =
+        |images: &[&DiskImage]| open_salvage(images).visit_tokens(|_| Ok::<_, StorageError>(())).unwrap();
+    assert!(has_all_tokens(&create_images(&cluster).each_ref()) && !has_all_tokens(&[&lagging_image]));
 }

@@ -7,14 +7,15 @@
 //! An attempt without one can be partial only in a group that is listed as unverified.
 
 mod history;
+mod prepares;
 mod tokens;
 
+pub use prepares::CommittedPrepares;
 pub use tokens::{TokenVerdicts, list_stored_tokens};
 
 use crate::intents::IntentState;
 use crate::layout::{ITEMS, LEDGER_RECORDS};
 use crate::retention::RetentionLog;
-use crate::state::read_vote_floor;
 use coppicedb_model::{Change, Item, Key};
 use coppicedb_protocol::{AttemptId, GroupId, GroupStore, TOKEN_LIFETIME, Timestamp};
 use history::{StoredIntent, list_stored_intents};
@@ -25,8 +26,7 @@ pub struct SalvagedGroup<'a> {
     store: &'a mut dyn GroupStore,
     is_current: bool,
     tokens: RetentionLog,
-    /// The group's votes ascend, so its store has the prepare of each attempt that committed at or below this.
-    latest_vote: Timestamp,
+    prepares: CommittedPrepares,
     /// Each attempt whose events the store has deleted committed at or below this, if at all.
     history_start: Timestamp,
 }
@@ -35,9 +35,14 @@ impl<'a> SalvagedGroup<'a> {
     /// `is_current` tells that `store` has every committed entry. It should also have the recently deleted keys of
     /// [`crate::INTENT_LOG_COLUMN`], which show whether a finished attempt has reached the other groups.
     /// `history_start` is the group's [`crate::read_high_water`] before those deletions.
-    pub fn load(store: &'a mut dyn GroupStore, is_current: bool, history_start: Timestamp) -> Self {
+    pub fn load(
+        store: &'a mut dyn GroupStore,
+        is_current: bool,
+        prepares: CommittedPrepares,
+        history_start: Timestamp,
+    ) -> Self {
         let tokens = RetentionLog::load(store, LEDGER_RECORDS, TOKEN_LIFETIME);
-        Self { store, is_current, tokens, latest_vote: Timestamp::default(), history_start }
+        Self { store, is_current, tokens, prepares, history_start }
     }
 }
 
@@ -117,12 +122,12 @@ pub fn resolve_intents(
     let mut attempts = BTreeMap::<AttemptId, AttemptTraces>::new();
     for (&group_id, group) in &mut groups {
         for intent in list_stored_intents(group.store) {
-            group.latest_vote = group.latest_vote.max(intent.record.vote);
+            group.prepares.exclude_released_intent(&intent);
             let is_source = find_source(&intent.record.key) == Some(group_id);
             attempts.entry(intent.record.attempt).or_default().add_intent(intent, is_source);
         }
     }
-    let result = ResolvedIntents { unverified_groups: find_unverified_groups(&mut groups), ..Default::default() };
+    let result = ResolvedIntents { unverified_groups: find_unverified_groups(&groups), ..Default::default() };
     let mut resolver = Resolver { groups, find_source, committed_intents: Vec::new(), result };
     for (attempt, traces) in attempts {
         resolver.decide_attempt(attempt, traces);
@@ -136,11 +141,11 @@ pub fn resolve_intents(
 }
 
 /// A replica that was lagging looks like one of an idle group, so both are listed.
-fn find_unverified_groups(groups: &mut BTreeMap<GroupId, SalvagedGroup<'_>>) -> BTreeMap<GroupId, Timestamp> {
+fn find_unverified_groups(groups: &BTreeMap<GroupId, SalvagedGroup<'_>>) -> BTreeMap<GroupId, Timestamp> {
     let history_starts: Vec<_> = groups.iter().map(|(&group_id, group)| (group_id, group.history_start)).collect();
     let mut unverified_groups = BTreeMap::new();
-    for (&group_id, group) in groups.iter_mut().filter(|(_, group)| !group.is_current) {
-        let complete_until = group.latest_vote.max(read_vote_floor(group.store));
+    for (&group_id, group) in groups.iter().filter(|(_, group)| !group.is_current) {
+        let complete_until = group.prepares.complete_until;
         if history_starts.iter().any(|&(other_id, start)| other_id != group_id && start > complete_until) {
             unverified_groups.insert(group_id, complete_until);
         }
@@ -182,7 +187,7 @@ impl<'a> Resolver<'a, '_> {
         if has_commit || (is_ledger_prepared && missing_keys.is_empty()) {
             self.committed_intents.extend(prepared.into_values());
             let has_prepare = |group: &mut SalvagedGroup<'_>| {
-                group.is_current || timestamp.is_some_and(|timestamp| timestamp <= group.latest_vote)
+                group.is_current || timestamp.is_some_and(|timestamp| timestamp <= group.prepares.complete_until)
             };
             missing_keys.retain(|key| !self.find_group(key).is_some_and(has_prepare));
             is_undecided = has_unknown_keys || !missing_keys.is_empty();

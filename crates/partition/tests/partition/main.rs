@@ -16,5 +16,6 @@ mod read_locks;
 mod removals;
 mod retention;
 mod revocations;
+mod salvage;
 mod shape;
 mod transactions;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, LogIndex, Term};
 use coppicedb_storage::{StorageError, Visitor};
+use raft::eraftpb::Entry;
 
 pub use self::replica::SalvagedReplica;
 pub(crate) use self::replica::SalvagedStorage;
@@ -20,12 +21,15 @@ use crate::lost_ranges::LostRanges;
 pub struct SalvagedStore {
     /// In the order of preference, each with whether it has applied the most recent log.
     replicas: Vec<(SalvagedReplica, bool)>,
+    /// For each replica, the entries that it has yet to apply.
+    uncommitted_entries: Vec<Vec<Entry>>,
+    retained_column: Column,
     has_quorum: bool,
     unreadable_ranges: LostRanges,
 }
 
 impl SalvagedStore {
-    /// Takes at least one replica of one group. Keys of `retained_column` that the unapplied entries delete stay.
+    /// Takes at least one replica of one group, and applies the entries that are known to be committed. Keys of `retained_column` that the unapplied entries delete stay.
     pub fn new(mut replicas: Vec<SalvagedReplica>, retained_column: Column) -> Self {
         replicas.sort_by_key(|replica| (Reverse(replica.core.get_last_position()), replica.core.raft.raft_log.applied));
         let newest = &replicas[0].core;
@@ -34,12 +38,25 @@ impl SalvagedStore {
         let has_quorum = configuration
             .has_quorum(|id| replicas.iter().any(|replica| replica.core.id == id && !replica.is_truncated));
         let logs: Vec<_> = replicas.iter().map(|replica| replica.list_entries_up_to(newest)).collect();
-        for (replica, Ok(entries) | Err(entries)) in replicas.iter_mut().zip(&logs) {
-            replica.apply_entries(entries, retained_column);
+        let commit_index = replicas.iter().map(|replica| replica.core.raft.raft_log.committed).max().unwrap_or(0);
+        let mut logs: Vec<_> = replicas.into_iter().zip(logs).collect();
+        logs.sort_by_key(|(_, log)| log.is_err());
+        let apply_committed_entries = |(mut replica, log): (SalvagedReplica, Result<Vec<Entry>, Vec<Entry>>)| {
+            let is_newest = log.is_ok();
+            let (Ok(mut entries) | Err(mut entries)) = log;
+            let uncommitted_entries = entries.split_off(entries.partition_point(|entry| entry.index <= commit_index));
+            replica.apply_entries(&entries, retained_column);
+            ((replica, is_newest), uncommitted_entries)
+        };
+        let (replicas, uncommitted_entries) = logs.into_iter().map(apply_committed_entries).unzip();
+        Self { replicas, uncommitted_entries, retained_column, has_quorum, unreadable_ranges: LostRanges::default() }
+    }
+
+    /// Applies the rest of the most recent log. Without a quorum, a later leader can have replaced those entries.
+    pub fn apply_uncommitted_entries(&mut self) {
+        for ((replica, _), entries) in self.replicas.iter_mut().zip(self.uncommitted_entries.drain(..)) {
+            replica.apply_entries(&entries, self.retained_column);
         }
-        let mut replicas: Vec<_> = replicas.into_iter().zip(logs.iter().map(Result::is_ok)).collect();
-        replicas.sort_by_key(|&(_, is_newest)| !is_newest);
-        Self { replicas, has_quorum, unreadable_ranges: LostRanges::default() }
     }
 
     /// Returns whether the replicas are a majority of the voters, so that the store has every committed entry.

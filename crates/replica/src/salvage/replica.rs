@@ -74,10 +74,13 @@ impl SalvagedReplica {
         self.is_truncated = true;
     }
 
-    /// Returns the value of `key` before any entry of the log is applied, unless it is lost or absent.
-    pub fn read_checkpointed_value(&self, column: Column, key: &[u8]) -> Option<Bytes> {
+    /// Returns the value of `key` before any entry of the log is applied, or `None` if it is lost.
+    pub fn read_checkpointed_value(&self, column: Column, key: &[u8]) -> Option<Option<Bytes>> {
         self.core.lost_ranges.find_intact_range(column, &KeyRange::from_key(key))?;
-        self.storage.borrow_mut().storage.get(self.core.store_id.get_space(column), key)
+        let storage = &mut self.storage.borrow_mut().storage;
+        let damaged_read_count = storage.get_damaged_read_count();
+        let value = storage.get(self.core.store_id.get_space(column), key);
+        (storage.get_damaged_read_count() == damaged_read_count).then_some(value)
     }
 
     pub(super) fn get_failure(&self) -> Option<StorageError> {
