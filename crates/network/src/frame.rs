@@ -96,6 +96,33 @@ pub enum RelayPurpose {
     Detour,
     /// It shares frames with others in the grid.
     Grid { needs_reply: bool },
+    /// Like `Probe`, but each hop may take a detour of its own.
+    LongProbe,
+    /// Like `Detour`, but each hop may take a detour of its own.
+    LongDetour,
+}
+
+impl RelayPurpose {
+    pub(crate) fn is_probe(self) -> bool {
+        matches!(self, Self::Probe | Self::LongProbe)
+    }
+
+    pub(crate) fn is_detour(self) -> bool {
+        matches!(self, Self::Detour | Self::LongDetour)
+    }
+
+    pub(crate) fn is_long(self) -> bool {
+        matches!(self, Self::LongProbe | Self::LongDetour)
+    }
+
+    /// Returns whether a frame that is relayed for this purpose may carry a hop for `inner`. That bounds the nesting.
+    pub(crate) fn can_carry(self, inner: Self) -> bool {
+        match inner {
+            Self::Grid { .. } => self.is_detour(),
+            Self::LongProbe | Self::LongDetour => self == Self::Detour,
+            Self::Probe | Self::Detour => false,
+        }
+    }
 }
 
 /// A message that finds or uses a path between two nodes.

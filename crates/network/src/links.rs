@@ -3,9 +3,11 @@
 //! A peer that closes its connection, or leaves a request unanswered, is probed directly and then through possible
 //! relays. The first relay that returns a probe becomes the detour, until a direct probe returns.
 //!
+//! If no relay reaches both nodes directly, a later probe can find a *long* detour, whose hops may be detours.
+//!
 //! Invariants: a frame takes one path and is never sent again, so it arrives at most once. A detour uses only direct
-//! connections and a hop of the grid at most a detour, so no frame takes more than four. A peer without traffic is not
-//! probed.
+//! connections, a long one only those and detours that are not long, and a hop of the grid any of the three. A peer
+//! without traffic is not probed.
 
 use crate::flush_delays::FlushDelays;
 use crate::frame::RelayPurpose;
@@ -23,6 +25,8 @@ const REPLY_TIMEOUT_PER_NODE: Duration = Duration::from_micros(750);
 const MAX_PROBE_INTERVAL_FACTOR: u32 = 4;
 /// While a request is unanswered, this many rounds of probes are sent even without new traffic.
 const MIN_PROBE_ROUND_COUNT: u32 = 4;
+/// From this round on, probes accept a long detour, unless the cluster is sparse.
+const FIRST_LONG_PROBE_ROUND: u32 = 3;
 
 /// In a sparse cluster, a round of probes may open new connections with a probability of this over the node count.
 const WIDE_SEARCH_WEIGHT: usize = 32;
@@ -36,11 +40,19 @@ const GRID_AVOIDANCE: Duration = Duration::from_secs(10);
 const ROUND_TRIP_FACTOR: u32 = 4;
 const ROUND_TRIP_DECAY: f64 = 0.995;
 
+/// A path through a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Detour {
+    pub relay: NodeId,
+    /// Each of its two hops may be a detour that is not long.
+    pub is_long: bool,
+}
+
 /// What the node must do for a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkEvent {
     /// Sends a probe to `node_id`, directly or through `relay`.
-    SendProbe { node_id: NodeId, relay: Option<NodeId> },
+    SendProbe { node_id: NodeId, relay: Option<Detour> },
     /// Tells `origin` that frames which it relayed to `node_id` through this node may be lost.
     ReportLoss { origin: NodeId, node_id: NodeId },
     /// Frames for this node may have been lost, although it may be running.
@@ -49,7 +61,7 @@ pub(crate) enum LinkEvent {
 
 #[derive(Default)]
 struct Link {
-    detour: Option<NodeId>,
+    detour: Option<Detour>,
     /// A frame has arrived on the direct connection since it last closed.
     is_connected: bool,
     /// The direct connection has closed or was refused, and no frame has arrived on it since.
@@ -84,7 +96,7 @@ pub(crate) struct Links {
     node_id: NodeId,
     links: FxHashMap<NodeId, Link>,
     /// For each process with a detour to one of its shards, that relay. Its other shards are probed through it at once.
-    process_relays: FxHashMap<NodeId, NodeId>,
+    process_relays: FxHashMap<NodeId, Detour>,
     pub flush_delays: FlushDelays,
     reply_timeout: Duration,
     average_round_trip: Duration,
@@ -120,8 +132,13 @@ impl Links {
         self.detour_count
     }
 
-    pub fn get_detour(&self, node_id: NodeId) -> Option<NodeId> {
+    pub fn get_detour(&self, node_id: NodeId) -> Option<Detour> {
         self.links.get(&node_id)?.detour
+    }
+
+    /// Returns whether the path to `node_id` can be a hop of a detour that `is_long` or not.
+    fn is_usable_hop(&self, node_id: NodeId, is_long: bool) -> bool {
+        self.get_detour(node_id).is_none_or(|detour| is_long && !detour.is_long)
     }
 
     pub fn count_detours(&self) -> usize {
@@ -135,7 +152,7 @@ impl Links {
         node_id: NodeId,
         reply_delay: Option<Duration>,
         now: MonotonicTime,
-    ) -> Option<NodeId> {
+    ) -> Option<Detour> {
         let timeout = self.reply_timeout + self.flush_delays.get_delay(node_id, now) * ROUND_TRIP_FACTOR;
         let link = self.links.entry(node_id).or_default();
         link.has_traffic = true;
@@ -205,12 +222,11 @@ impl Links {
         Some(relay)
     }
 
-    /// Returns whether this node can be a relay to `node_id`. If a detour prevents that, the direct connection is
-    /// probed, because it may have healed while the node had no traffic for that peer.
-    pub fn check_direct_path(&mut self, node_id: NodeId) -> bool {
-        let Some(detoured_link) = self.links.get_mut(&node_id).filter(|link| link.detour.is_some()) else {
-            return true;
-        };
+    /// Returns whether the path to `node_id` can be a hop of a detour that `is_long` or not. If a detour prevents that,
+    /// the direct connection is probed, because it may have healed while the node had no traffic for that peer.
+    pub fn check_hop(&mut self, node_id: NodeId, is_long: bool) -> bool {
+        let is_usable = self.is_usable_hop(node_id, is_long);
+        let Some(detoured_link) = self.links.get_mut(&node_id).filter(|_| !is_usable) else { return true };
         detoured_link.has_traffic = true;
         false
     }
@@ -221,16 +237,16 @@ impl Links {
     }
 
     /// Adopts the detour that `node_id` has chosen. A node that only replies would otherwise not notice the failure.
-    pub fn adopt_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
-        let is_relay_reachable = self.get_detour(relay).is_none();
+    pub fn adopt_detour(&mut self, node_id: NodeId, detour: Detour, now: MonotonicTime) {
+        let is_relay_reachable = self.is_usable_hop(detour.relay, detour.is_long);
         let link = self.links.entry(node_id).or_default();
         if now < link.keeps_direct_until || !is_relay_reachable {
             return;
         }
         if link.detour.is_some() {
-            link.detour = Some(relay);
+            link.detour = Some(detour);
         } else {
-            self.start_detour(node_id, relay, now);
+            self.start_detour(node_id, detour, now);
         }
     }
 
@@ -238,14 +254,14 @@ impl Links {
     pub fn observe_probe_reply(
         &mut self,
         node_id: NodeId,
-        relay: Option<NodeId>,
+        relay: Option<Detour>,
         round_trip: Duration,
         now: MonotonicTime,
     ) -> bool {
         if relay.is_none() {
             self.average_round_trip = (self.average_round_trip * 7 + round_trip.min(self.max_round_trip)) / 8;
         }
-        let is_relay_reachable = relay.is_none_or(|relay| self.get_detour(relay).is_none());
+        let is_relay_reachable = relay.is_none_or(|detour| self.is_usable_hop(detour.relay, detour.is_long));
         let link = self.links.entry(node_id).or_default();
         match relay {
             // A connection that is this slow would be suspect again at once.
@@ -256,7 +272,7 @@ impl Links {
                 link.probe_round_count = None;
                 link.reply_due_at = None;
             }
-            Some(relay) => self.start_detour(node_id, relay, now),
+            Some(detour) => self.start_detour(node_id, detour, now),
         }
         false
     }
@@ -293,7 +309,7 @@ impl Links {
     /// Notes that frames for `node_id` may have been lost at `relay`. Returns whether any recent one went there.
     pub fn observe_relay_loss(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) -> bool {
         let Some(link) = self.links.get_mut(&node_id).filter(|link| link.uses_relay(relay, now)) else { return false };
-        if link.detour.take_if(|detour| *detour == relay).is_some() {
+        if link.detour.take_if(|detour| detour.relay == relay).is_some() {
             link.mark_suspect(now);
             self.events.extend(link.origins.drain().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
         }
@@ -313,7 +329,7 @@ impl Links {
         self.max_round_trip = REPLY_TIMEOUT_PER_NODE * map.nodes.len() as u32;
         self.reply_timeout = BASE_REPLY_TIMEOUT + self.max_round_trip + self.average_round_trip * ROUND_TRIP_FACTOR;
         let detours =
-            self.links.iter().filter_map(|(&id, link)| link.detour.map(|relay| (map.get_process_id(id), relay)));
+            self.links.iter().filter_map(|(&id, link)| link.detour.map(|detour| (map.get_process_id(id), detour)));
         self.process_relays = detours.collect();
         let mut due_node_ids = Vec::new();
         for (&node_id, link) in &mut self.links {
@@ -351,7 +367,10 @@ impl Links {
         let mut relays = Vec::from_iter(link.detour.or(self.process_relays.get(&map.get_process_id(node_id)).copied()));
         if round > 0 {
             self.fail_direct_path(node_id, now);
-            relays.extend(self.choose_relays(map, sparse_grid, node_id));
+            let is_long = round >= FIRST_LONG_PROBE_ROUND && sparse_grid.is_none();
+            relays.extend(
+                self.choose_relays(map, sparse_grid, node_id).into_iter().map(|relay| Detour { relay, is_long }),
+            );
         }
         relays.sort_unstable();
         relays.dedup();
@@ -404,10 +423,10 @@ impl Links {
         relays
     }
 
-    fn start_detour(&mut self, node_id: NodeId, relay: NodeId, now: MonotonicTime) {
-        tracing::info!(peer = %node_id, %relay, "relaying the frames for an unreachable peer");
+    fn start_detour(&mut self, node_id: NodeId, detour: Detour, now: MonotonicTime) {
+        tracing::info!(peer = %node_id, relay = %detour.relay, "relaying the frames for an unreachable peer");
         let link = self.links.entry(node_id).or_default();
-        link.detour = Some(relay);
+        link.detour = Some(detour);
         link.probe_round_count = None;
         link.reply_due_at = None;
         link.next_probe_at = now + self.reply_timeout;
@@ -446,7 +465,7 @@ impl Link {
 
     fn uses_relay(&self, relay: NodeId, now: MonotonicTime) -> bool {
         let is_recent_use = |(id, used_at)| id == relay && now - used_at < GRID_FRAME_LIFETIME;
-        self.detour == Some(relay) || self.grid_relay.is_some_and(is_recent_use)
+        self.detour.is_some_and(|detour| detour.relay == relay) || self.grid_relay.is_some_and(is_recent_use)
     }
 
     fn mark_suspect(&mut self, now: MonotonicTime) {
@@ -526,11 +545,11 @@ mod tests {
         let map = ClusterMap::default();
         let peer = NodeId(2);
         let now = MonotonicTime::default() + Duration::from_secs(10);
-        links.adopt_detour(peer, NodeId(3), now);
+        links.adopt_detour(peer, Detour { relay: NodeId(3), is_long: false }, now);
         links.events.clear();
         links.handle_tick(&map, None, now + Duration::from_secs(10));
         assert_eq!(links.events, []);
-        assert!(!links.check_direct_path(peer));
+        assert!(!links.check_hop(peer, false));
         links.handle_tick(&map, None, now + Duration::from_secs(11));
         assert_eq!(links.events, [LinkEvent::SendProbe { node_id: peer, relay: None }]);
     }

@@ -4,7 +4,7 @@
 
 use super::{Frame, Network, Path};
 use crate::frame::{Envelope, Header, LinkMessage, RelayPurpose, decode_messages};
-use crate::links::Links;
+use crate::links::{Detour, Links};
 use crate::{Payload, TrafficClass};
 use bytes::Bytes;
 use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, Timestamp, encode_into};
@@ -45,12 +45,12 @@ impl Network {
         let Some((Header { receiver, .. }, _)) = Header::read_from(&frame) else { return };
         let Some(origin_address) = self.peers.get(&origin).map(|peer| peer.address.clone()) else { return };
         let is_delayed = !self.links.flush_delays.get_delay(receiver, self.now).is_zero();
-        let is_immediate = is_delayed && purpose == RelayPurpose::Detour && contains_immediate_message::<M>(&frame);
+        let is_immediate = is_delayed && purpose.is_detour() && contains_immediate_message::<M>(&frame);
         let message = LinkMessage::Forwarded { origin: origin_address, purpose, frame };
         let is_sent = receiver != self.node_id
             && !self.is_backlogged(receiver)
             && self.send_relay_message(receiver, purpose, message, is_immediate);
-        if purpose == RelayPurpose::Probe {
+        if purpose.is_probe() {
             return;
         }
         if is_sent {
@@ -165,13 +165,15 @@ impl Network {
             let is_traffic = matches!(path, Path::Current | Path::Direct);
             let detour = is_traffic.then(|| self.links.observe_send(receiver, reply_delay, self.now)).flatten();
             let (relay, purpose) = match (path, detour) {
-                (Path::Current, Some(relay)) => (relay, RelayPurpose::Detour),
+                (Path::Current, Some(Detour { relay, is_long: false })) => (relay, RelayPurpose::Detour),
+                (Path::Current, Some(Detour { relay, is_long: true })) => (relay, RelayPurpose::LongDetour),
                 (Path::Grid(relay), _) => {
                     self.counters.grid_frame_count += 1;
                     let needs_reply = reply_delay.is_some() || self.links.is_relay_avoided(receiver, relay);
                     (relay, RelayPurpose::Grid { needs_reply })
                 }
-                (Path::Fixed(Some(relay)), _) => (relay, RelayPurpose::Probe),
+                (Path::Fixed(Some(Detour { relay, is_long: false })), _) => (relay, RelayPurpose::Probe),
+                (Path::Fixed(Some(Detour { relay, is_long: true })), _) => (relay, RelayPurpose::LongProbe),
                 (Path::Current | Path::Direct | Path::Fixed(None), _) => {
                     if let Some(delay) = self.batching.get_reported_delay(self.process_count) {
                         self.counters.saturation_report_count += 1;
@@ -197,16 +199,17 @@ impl Network {
     ) -> bool {
         let path = match purpose {
             RelayPurpose::Grid { .. } => Path::Current,
-            _ if !self.links.check_direct_path(node_id) => return false,
-            RelayPurpose::Detour => Path::Direct,
-            RelayPurpose::Probe => {
+            _ if !self.links.check_hop(node_id, purpose.is_long()) => return false,
+            _ if self.links.get_detour(node_id).is_some() => Path::Current,
+            RelayPurpose::Detour | RelayPurpose::LongDetour => Path::Direct,
+            RelayPurpose::Probe | RelayPurpose::LongProbe => {
                 self.send_link_message(node_id, None, message);
                 return true;
             }
         };
         // As on a direct connection, Raft messages are exempt from the flush delay for a saturated node.
         let is_delayed = !self.links.flush_delays.get_delay(node_id, self.now).is_zero();
-        let ends_flush_delay = is_delayed && purpose == RelayPurpose::Detour && is_immediate;
+        let ends_flush_delay = is_delayed && purpose.is_detour() && is_immediate;
         let has_address = self.append_link_message(node_id, path, message);
         if ends_flush_delay {
             self.expedite_frame(node_id);

@@ -12,7 +12,7 @@ pub use receiving::{Received, ReceivedHeader};
 use crate::batching::{Batching, TransitBaseline};
 use crate::frame::{Deadline, Envelope, HEADER_BYTES, LinkMessage};
 use crate::grid::Grid;
-use crate::links::Links;
+use crate::links::{Detour, Links};
 use crate::{BatchingConfig, Payload, PeerCounters, RelayPurpose, TrafficClass};
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState, PeerAddress, encode_into};
 use rustc_hash::FxHashMap;
@@ -58,7 +58,7 @@ enum Path {
     /// Through this neighbour in the grid.
     Grid(NodeId),
     /// Through this relay, or else directly. Such a frame is not traffic that would keep a link probed.
-    Fixed(Option<NodeId>),
+    Fixed(Option<Detour>),
 }
 
 struct SendOptions {
@@ -134,7 +134,7 @@ pub struct Network {
     counters: PeerCounters,
     backlogged_addresses: Vec<PeerAddress>,
     /// The sender and the relay of the frame whose messages are being handled, if the sender is a member.
-    current_origin: Option<(NodeId, Option<NodeId>)>,
+    current_origin: Option<(NodeId, Option<Detour>)>,
     /// The peers whose [`crate::NetworkEvent::PeerStopped`] has yet to be polled.
     stopped_node_ids: Vec<NodeId>,
     grid: Grid,
@@ -252,7 +252,7 @@ impl Network {
 
     /// Returns whether so many bytes wait for `node_id` that more would delay its Raft messages.
     pub fn is_backlogged(&self, node_id: NodeId) -> bool {
-        let next_hop = self.peers.get(&self.links.get_detour(node_id).unwrap_or(node_id));
+        let next_hop = self.peers.get(&self.links.get_detour(node_id).map_or(node_id, |detour| detour.relay));
         let is_complete = |(receiver, _, frame): &&(NodeId, PeerAddress, Frame)| {
             *receiver == node_id && frame.bytes.len() >= FRAME_SPLIT_BYTES
         };
@@ -284,7 +284,7 @@ impl Network {
 
     /// Queues `message` for the path through `relay` or else the direct one, whatever the current path. It gets a frame
     /// of its own, unless either node is saturated: probes would then take most of its time.
-    fn send_link_message(&mut self, node_id: NodeId, relay: Option<NodeId>, message: LinkMessage) {
+    fn send_link_message(&mut self, node_id: NodeId, relay: Option<Detour>, message: LinkMessage) {
         let is_saturated = !self.links.flush_delays.get_delay(node_id, self.now).is_zero()
             || self.batching.get_reported_delay(self.process_count).is_some();
         let has_direct_path = self.links.is_connected(node_id) && self.links.get_detour(node_id).is_none();

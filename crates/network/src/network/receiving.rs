@@ -4,7 +4,7 @@
 
 use super::{ClockReading, Network, Path, Peer};
 use crate::frame::{Envelope, Header, LinkMessage, RelayPurpose, decode_messages};
-use crate::links::LinkEvent;
+use crate::links::{Detour, LinkEvent};
 use crate::{NetworkEvent, Payload, Sender};
 use coppicedb_protocol::{NodeId, PeerAddress};
 use serde::de::DeserializeOwned;
@@ -14,6 +14,12 @@ use serde::de::DeserializeOwned;
 struct Relay {
     node_id: NodeId,
     purpose: RelayPurpose,
+}
+
+impl Relay {
+    fn to_detour(self) -> Detour {
+        Detour { relay: self.node_id, is_long: self.purpose.is_long() }
+    }
 }
 
 /// The header of a decoded frame, and the path on which the frame arrived.
@@ -75,7 +81,7 @@ impl Network {
             return Sender::Foreign;
         }
         self.links.observe_frame(node_id, relay.map(|relay| relay.purpose));
-        if relay.is_none_or(|relay| relay.purpose != RelayPurpose::Probe) {
+        if relay.is_none_or(|relay| !relay.purpose.is_probe()) {
             self.links.set_inbound_relay(node_id, relay.map(|relay| relay.node_id));
         }
         let peer = self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
@@ -90,8 +96,8 @@ impl Network {
                 self.links.flush_delays.shorten_delay(node_id, self.now);
                 peer.baseline = Some(self.batching.observe_frame(peer.baseline, header.sent_at, self.now));
             }
-            Some(Relay { node_id: relay_id, purpose: RelayPurpose::Detour }) if header.receiver == self.node_id => {
-                self.links.adopt_detour(node_id, relay_id, self.now);
+            Some(relay) if relay.purpose.is_detour() && header.receiver == self.node_id => {
+                self.links.adopt_detour(node_id, relay.to_detour(), self.now);
             }
             Some(_) => {}
         }
@@ -101,7 +107,7 @@ impl Network {
         if header.receiver != self.node_id {
             return Sender::Misdirected(node_id);
         }
-        self.current_origin = Some((node_id, relay.map(|relay| relay.node_id)));
+        self.current_origin = Some((node_id, relay.map(Relay::to_detour)));
         Sender::Member(node_id)
     }
 
@@ -176,10 +182,7 @@ fn decode_nested_frames<M: DeserializeOwned, I: From<Received<M>>>(
 ) -> Option<()> {
     let (header, messages) = Header::read_from(frame)?;
     inputs.push(Received::Header(ReceivedHeader { address: from.clone(), header, relay }).into());
-    // Only a hop of the grid can itself take a detour, which bounds the recursion.
-    let may_contain = |purpose| {
-        relay.is_none_or(|relay| relay.purpose == RelayPurpose::Detour && matches!(purpose, RelayPurpose::Grid { .. }))
-    };
+    let may_contain = |purpose| relay.is_none_or(|relay| relay.purpose.can_carry(purpose));
     let mut forwarded_frames = Vec::new();
     let append_message = |envelope| match envelope {
         Envelope::Link(LinkMessage::Forwarded { origin, purpose, frame }) if may_contain(purpose) => {

@@ -56,44 +56,6 @@ fn test_cluster_of_two_zones_survives_the_loss_of_either() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 132")]
-fn test_gateway_reaches_a_leader_with_which_it_has_no_common_peer() {
-    let gateway = 3;
-    let mut cluster = Cluster::start_waiting_nodes(4, 19, |index, config| config.is_gateway_only = index == gateway);
-    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
-    let table = Table::create_table(&mut cluster);
-    cluster.advance_time(5 * SECOND);
-    table.put_items(&mut cluster, gateway, 0..1, 0);
-    // The remaining links form a chain: gateway, far follower, near follower, leader.
-    let leader = cluster.find_leader(table.0.root_group_id);
-    let [near_follower, far_follower] = [1, 2].map(|offset| (leader + offset) % 3);
-    for (left, right) in [(gateway, leader), (gateway, near_follower), (far_follower, leader)] {
-        cluster.blocked_links.extend([(left, right), (right, left)]);
-    }
-    cluster.advance_time(10 * SECOND);
-    table.put_items(&mut cluster, far_follower, 0..1, 1);
-    let token = table.submit_put(&mut cluster, gateway, 0, 2);
-    let result = cluster.wait_for_response(token);
-    assert!(result.is_ok(), "known issue 132: result={result:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue 28")]
-fn test_controller_leaves_a_degraded_node() {
-    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
-    let table = Table::create_table(&mut cluster);
-    let leader = cluster.find_leader(GroupId::CONTROLLER);
-    cluster.slow_disk = Some((leader, Duration::from_millis(40)));
-    for value in 0..1_500 {
-        table.put_items(&mut cluster, leader, 0..1, value);
-        cluster.advance_time(Duration::from_millis(20));
-    }
-    let health = cluster.execute_admin_request(leader, AdminRequest::Health);
-    assert!(matches!(&health, Ok(AdminResponse::Health(health)) if health.degradation.is_some()), "health={health:?}");
-    assert_ne!(cluster.find_leader(GroupId::CONTROLLER), leader, "known issue 28: the controller has not moved");
-}
-
-#[test]
 #[should_panic(expected = "known issue 34")]
 fn test_lifetime_of_an_intent_includes_an_outage_of_its_group() {
     let (mut cluster, table) = create_cluster(1);

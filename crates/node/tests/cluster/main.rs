@@ -3,6 +3,8 @@
 mod bandwidth;
 mod calls;
 mod control_plane;
+mod degraded_nodes;
+mod detours;
 mod full_disks;
 mod harness;
 mod health;

@@ -1,10 +1,13 @@
 //! What the control plane has told the replicas about the cluster. None of it is stored.
 
 use crate::identity::{Configuration, ReplicaId};
-use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord};
+use coppicedb_protocol::{ClusterMap, Degradation, GroupId, NodeId, NodeRecord};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+/// Up to this many processes, the work of the controller does not slow its leader.
+const MAX_SMALL_CLUSTER_PROCESS_COUNT: usize = 32;
 
 /// For each kind of failure domain, whether two nodes share one.
 const DOMAIN_PREDICATES: [fn(&NodeRecord, &NodeRecord) -> bool; 3] = [
@@ -29,7 +32,7 @@ pub(crate) struct ClusterView {
     /// The shards of this process. A restore rolls them back together.
     pub local_nodes: BTreeSet<NodeId>,
     pub degraded_nodes: Vec<NodeId>,
-    /// Only the locations of its nodes are read.
+    /// Only the locations and degradations of its nodes are read.
     pub map: Arc<ClusterMap>,
 }
 
@@ -70,13 +73,18 @@ impl ClusterView {
         (0..DOMAIN_PREDICATES.len()).all(|level| !tolerates_loss(current, level) || tolerates_loss(next, level))
     }
 
+    /// In a large cluster, the connections of all nodes make any leader of the controller look slow, except for its disk.
+    fn should_controller_avoid(&self, degraded_id: NodeId) -> bool {
+        self.map.nodes.get(&degraded_id).is_some_and(|node| node.degradation == Some(Degradation::Disk))
+            || self.map.count_processes() <= MAX_SMALL_CLUSTER_PROCESS_COUNT
+    }
+
     pub fn get_leader_rank(&self, group_id: GroupId, id: ReplicaId) -> LeaderRank {
         let position = self.get_placement(group_id).iter().position(|&node_id| node_id == id.get_node_id());
         LeaderRank {
             is_outside_placement: position.is_none(),
-            // No data request waits for the controller, and the connections of all nodes make any leader of it look
-            // slow.
-            is_degraded: group_id != GroupId::CONTROLLER && self.degraded_nodes.contains(&id.get_node_id()),
+            is_degraded: self.degraded_nodes.contains(&id.get_node_id())
+                && (group_id != GroupId::CONTROLLER || self.should_controller_avoid(id.get_node_id())),
             position,
         }
     }

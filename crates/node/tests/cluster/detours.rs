@@ -1,0 +1,63 @@
+//! Nodes that reach each other only through two relays.
+
+use crate::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn test_gateway_reaches_a_leader_with_which_it_has_no_common_peer() {
+    let gateway = 3;
+    let mut cluster = Cluster::start_waiting_nodes(4, 19, |index, config| config.is_gateway_only = index == gateway);
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    cluster.advance_time(5 * SECOND);
+    table.put_items(&mut cluster, gateway, 0..1, 0);
+    // The remaining links form a chain: gateway, far follower, near follower, leader.
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let [near_follower, far_follower] = [1, 2].map(|offset| (leader + offset) % 3);
+    for (left, right) in [(gateway, leader), (gateway, near_follower), (far_follower, leader)] {
+        cluster.blocked_links.extend([(left, right), (right, left)]);
+    }
+    cluster.advance_time(10 * SECOND);
+    table.put_items(&mut cluster, far_follower, 0..1, 1);
+    let token = table.submit_put(&mut cluster, gateway, 0, 2);
+    let result = cluster.wait_for_response(token);
+    assert!(result.is_ok(), "result={result:?}");
+}
+
+#[test]
+fn test_long_detour_follows_changes_of_its_links() {
+    for seed in 0..6 {
+        let gateway = 3;
+        let mut cluster =
+            Cluster::start_waiting_nodes(4, seed, |index, config| config.is_gateway_only = index == gateway);
+        cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+        cluster.advance_time(5 * SECOND);
+        let table = Table::create_table(&mut cluster);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        for (value, offsets) in [[1, 2], [2, 1], [1, 2]].into_iter().enumerate() {
+            let [near_follower, far_follower] = offsets.map(|offset| (leader + offset) % 3);
+            cluster.queued_frames.clear();
+            cluster.blocked_links.clear();
+            for (left, right) in [(gateway, leader), (gateway, near_follower), (far_follower, leader)] {
+                cluster.blocked_links.extend([(left, right), (right, left)]);
+            }
+            cluster.advance_time(10 * SECOND);
+            let mut value = 2 * value as u32;
+            assert_committed(
+                &cluster.execute_request(
+                    gateway,
+                    table.create_transaction(value.into(), vec![table.create_write(0, value)]),
+                ),
+            );
+            table.assert_values(&mut cluster, gateway, 0..1, value);
+            value += 1;
+            table.put_items(&mut cluster, gateway, 0..8, value);
+        }
+        cluster.heal_network();
+        cluster.poll_until(|cluster| {
+            table.assert_values(cluster, gateway, 0..8, 5);
+            cluster.get_node(gateway).get_metrics().relayed_peer_count == 0
+        });
+    }
+}
