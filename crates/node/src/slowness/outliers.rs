@@ -69,9 +69,16 @@ fn find_median_duration(durations: impl Iterator<Item = Duration>) -> Duration {
 
 impl Baseline {
     pub fn new(samples: &[NodeSample]) -> Self {
-        let delays = MARGINS.map(|(cause, _)| DelaySummary {
-            sustained: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).sustained)),
-            tail: find_median_duration(samples.iter().map(|sample| sample.get_delay(cause).tail)),
+        let delays = MARGINS.map(|(cause, _)| {
+            let find_median = |get_statistic: fn(DelaySummary) -> Duration| {
+                find_median_duration(samples.iter().map(|sample| get_statistic(sample.get_delay(cause))))
+            };
+            DelaySummary {
+                sustained: find_median(|delay| delay.sustained),
+                tail: find_median(|delay| delay.tail),
+                occasional: find_median(|delay| delay.occasional),
+                persistent: find_median(|delay| delay.persistent),
+            }
         });
         let request_counts = samples.iter().map(|sample| sample.measurements.request_count);
         let capacities = samples.iter().map(|sample| sample.measurements.usage.capacity);
@@ -100,9 +107,15 @@ impl Baseline {
             queueing_delay = queueing_delay.max(COLD_READ_MARGIN);
         }
         let delays = MARGINS.into_iter().zip(self.delays).map(|((cause, margin), median)| {
-            let (reference, margin) = if is_degraded { (median.sustained, margin / 2) } else { (median.tail, margin) };
-            let limit = reference * OUTLIER_FACTOR + margin.max(queueing_delay);
-            Outlier { cause, severity: sample.get_delay(cause).sustained.div_duration_f64(limit) }
+            let margin = if is_degraded { margin / 2 } else { margin }.max(queueing_delay);
+            let compare =
+                |delay: Duration, reference: Duration| delay.div_duration_f64(reference * OUTLIER_FACTOR + margin);
+            let delay = sample.get_delay(cause);
+            let reference = if is_degraded { median.sustained } else { median.tail };
+            // A delay that most nodes have had lately counts only if it persists.
+            let severity =
+                compare(delay.sustained, reference.max(median.occasional)).max(compare(delay.persistent, reference));
+            Outlier { cause, severity }
         });
         let outliers = delays.filter(|delay| delay.severity > 1.0);
         outliers.reduce(|first, other| Outlier { severity: first.severity.max(other.severity), ..first })

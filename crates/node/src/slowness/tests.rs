@@ -98,15 +98,32 @@ fn test_outlier_is_degraded_with_its_cause() {
     }
 }
 
+/// Runs seven nodes that each pause in a third of the windows.
+fn count_windows_with_degraded_nodes(seed: u64, window_count: usize) -> usize {
+    let mut mesh = Mesh::new(7);
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let mut choose_hardware = |()| if rng.u8(..3) == 0 { Hardware { lateness_ms: 60, ..HEALTHY } } else { HEALTHY };
+    (0..window_count).filter(|_| !mesh.run_windows(1, &[(); 7].map(&mut choose_hardware)).is_empty()).count()
+}
+
+#[test]
+fn test_equal_nodes_that_pause_at_random_are_not_degraded() {
+    assert_eq!(count_windows_with_degraded_nodes(1, 600), 0);
+}
+
+#[test]
+fn test_node_that_stays_slow_after_a_stall_of_all_nodes_is_degraded() {
+    let mut mesh = Mesh::new(5);
+    mesh.run_windows(5, &[PAUSING; 5]);
+    mesh.run_windows(10, &[]);
+    assert_eq!(mesh.run_windows(14, &[PAUSING]), [(0, Degradation::Cpu)]);
+}
+
 #[test]
 #[should_panic(expected = "known issue 32")]
-fn test_equal_nodes_that_pause_at_random_are_not_degraded() {
-    let mut mesh = Mesh::new(7);
-    let mut rng = fastrand::Rng::with_seed(1);
-    for _ in 0..600 {
-        let hardware =
-            [(); 7].map(|()| if rng.u8(..3) == 0 { Hardware { lateness_ms: 60, ..HEALTHY } } else { HEALTHY });
-        assert_eq!(mesh.run_windows(1, &hardware), [], "known issue 32");
+fn test_equal_nodes_that_begin_to_pause_at_random_are_not_degraded() {
+    for seed in 0..100 {
+        assert_eq!(count_windows_with_degraded_nodes(seed, 20), 0, "known issue 32: seed={seed}");
     }
 }
 
