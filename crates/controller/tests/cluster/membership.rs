@@ -180,10 +180,19 @@ fn test_large_cluster_bootstraps_spreads_a_table_and_repairs() {
     run_phase(&mut cluster, "new table on every node", &|cluster| {
         let table_id = create_table(cluster, "inventory").id;
         let has_table = |cluster: &Cluster, index| cluster.get_agent(index).get_map().tables.contains_key(&table_id);
-        cluster.run_until(4 * SECOND, |cluster| (0..node_count).all(|index| has_table(cluster, index)));
+        // No frames of data groups spread the map here, so a node may wait for its report, which is due every 5 ms a node.
+        let timeout = (4 * SECOND).max(SECOND + Duration::from_millis(5) * node_count as u32);
+        cluster.run_until(timeout, |cluster| (0..node_count).all(|index| has_table(cluster, index)));
     });
     run_phase(&mut cluster, "1% of the nodes lost", &|cluster| {
-        (0..node_count).step_by(100).for_each(|index| cluster.stop_node(index));
+        // A group that lost two replicas could not be repaired.
+        let mut peer_ids = Vec::new();
+        for first_index in (0..node_count).step_by(100) {
+            let index = (first_index..node_count).find(|&index| !peer_ids.contains(&cluster.get_id(index))).unwrap();
+            let groups = cluster.groups.values().filter(|group| group.voters.contains(&cluster.get_id(index)));
+            peer_ids.extend(groups.flat_map(|group| group.voters.clone()));
+            cluster.stop_node(index);
+        }
         wait_until_replicated(cluster, node_count - node_count.div_ceil(100), 90 * SECOND);
     });
     assert_eq!(cluster.groups.len(), node_count + 1);
