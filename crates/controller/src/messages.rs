@@ -70,8 +70,12 @@ pub(crate) struct Update {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ControllerResponse {
     Update(Update),
-    Catalog { response: CatalogResponse, map_version: u64 },
-    Drain(Result<(), String>),
+    Catalog {
+        response: CatalogResponse,
+        map_version: u64,
+    },
+    /// A drain that has begun comes with the reason why it waits, if it does.
+    Drain(Result<Option<String>, String>),
 }
 
 impl ControllerResponse {

@@ -53,11 +53,23 @@ fn format_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]) -> St
             return format!("The {subject} of {nodes} waits, because no spare node is up. Add a node{alternative}.");
         }
     };
+    let procedure = match (kind, level) {
+        (MoveKind::Drain, DomainLevel::Zone) => "restart all its nodes with the --zone of a remaining one",
+        _ => "stop and remove all its nodes",
+    };
     format!(
         "The {subject} of {nodes} waits, because the nodes that are up would put more of a group's replicas {preposition} \
-         one {domain}. Add a node {preposition} another {domain}{alternative}. To run with one {domain} fewer, stop and \
-         remove all its nodes."
+         one {domain}. Add a node {preposition} another {domain}{alternative}. To run with one {domain} fewer, \
+         {procedure}."
     )
+}
+
+/// Returns why the drain of the process `node_id` cannot finish, if it cannot.
+pub(crate) fn explain_blocked_drain(map: &ClusterMap, node_id: NodeId) -> Option<String> {
+    let mut moves = list_blocked_moves(map, &FailureDomains::new(map), 0).into_iter();
+    moves
+        .find(|blocked| blocked.kind == MoveKind::Drain && blocked.node_ids.contains(&node_id))
+        .map(|blocked| blocked.message)
 }
 
 pub(super) fn list_blocked_moves(

@@ -106,7 +106,10 @@ fn finish_change(group_id: GroupId, message: String, response: Option<GroupRespo
     let result = match response.ok_or_else(unknown)? {
         GroupResponse::Command(result) => result,
         response => match ControllerResponse::from_group_response(&response).ok_or_else(unknown)? {
-            ControllerResponse::Drain(result) => result.map(|()| message),
+            ControllerResponse::Drain(result) => result.map(|reason| match reason {
+                Some(reason) => format!("{message}; WARNING: {reason}"),
+                None => message,
+            }),
             ControllerResponse::Catalog { response: CatalogResponse::Table(_), .. } => Ok(message),
             _ => Err("the table was deleted".into()),
         },

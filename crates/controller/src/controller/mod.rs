@@ -12,6 +12,7 @@ mod state;
 
 pub use catalog::LEDGER_TABLE_NAME;
 
+use crate::admin::blocked_moves::explain_blocked_drain;
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
 use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
@@ -225,6 +226,7 @@ impl GroupLeader for Controller {
             }
             Some(ControllerRequest::Drain { node_id, is_draining }) => {
                 let result = self.set_draining(node_id, is_draining);
+                let result = result.map(|()| explain_blocked_drain(self.state.get_map(), node_id));
                 self.state.write_version(context.store);
                 reply_confirmed(context, request_id, &ControllerResponse::Drain(result));
                 self.answer_watches(context);

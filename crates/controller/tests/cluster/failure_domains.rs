@@ -105,3 +105,45 @@ fn test_node_that_restarts_as_gateway_only_keeps_its_replicas_until_they_are_rep
     cluster.run_until(10 * SECOND, |cluster| cluster.groups.values().all(|group| !group.voters.contains(&node_id)));
     wait_until_replicated(&mut cluster, 4, 10 * SECOND);
 }
+
+fn set_zone(cluster: &mut Cluster, index: usize, zone: usize) {
+    cluster.stop_node(index);
+    cluster.nodes[index].config.node.zone = format!("zone{zone}");
+    cluster.start_node(index);
+}
+
+/// Bootstraps a cluster with the nodes 0 and 3 in one zone, 1 and 4 in another, and 2 in a third.
+fn bootstrap_in_three_zones() -> Cluster {
+    let mut cluster = Cluster::start(1, 5);
+    (0..5).for_each(|index| set_zone(&mut cluster, index, index % 3));
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 5, 5 * SECOND);
+    cluster
+}
+
+#[test]
+fn test_drain_of_the_last_node_of_a_zone_names_the_way_to_finish_it() {
+    let mut cluster = bootstrap_in_three_zones();
+    let node_id = cluster.get_id(2);
+    let result = cluster.run_admin(0, AdminRequest::DrainNode { node_id });
+    assert!(format!("{result:?}").contains("restart all its nodes with the --zone of a remaining one"), "{result:?}");
+
+    set_zone(&mut cluster, 2, 0);
+    cluster.run_until(20 * SECOND, |cluster| {
+        assert!(cluster.groups.values().all(|group| group.voters.len() >= 3));
+        cluster.groups.values().all(|group| !group.voters.contains(&node_id))
+    });
+    let result = cluster.run_admin(0, AdminRequest::DrainNode { node_id: cluster.get_id(3) });
+    assert!(result.is_ok() && !format!("{result:?}").contains("WARNING"), "{result:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue 131")]
+fn test_replicas_of_a_lost_zone_are_rebuilt_without_an_operator() {
+    let mut cluster = bootstrap_in_three_zones();
+    let lost_id = cluster.get_id(2);
+    cluster.stop_node(2);
+    cluster.run_for(60 * SECOND);
+    let live_counts = cluster.groups.values().map(|group| group.voters.iter().filter(|&&id| id != lost_id).count());
+    assert!(live_counts.min() >= Some(3), "known issue 131");
+}
