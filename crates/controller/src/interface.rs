@@ -95,7 +95,7 @@ pub enum AgentOutput {
     /// result to [`crate::Agent::handle_call_result`] exactly once.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest, timeout: Duration },
     /// Replaces the node's copy of the map. Its `cluster_id` and `version` go into every frame. Groups move towards
-    /// their `target_members`, and restarted replicas do not wait for nodes with [`NodeState::Removed`].
+    /// their `target_members`, and restarted replicas do not wait for [`crate::Agent::iterate_removed_nodes`].
     PublishMap(Arc<ClusterMap>),
     /// Replaces the durable record that the next start passes to [`crate::Agent::new`]. The node calls
     /// [`crate::Agent::handle_persisted`] once it is durable. At most one is in progress.

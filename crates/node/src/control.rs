@@ -8,8 +8,7 @@ use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
-    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeState, decode,
-    encode,
+    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, decode, encode,
 };
 use coppicedb_replica::{GroupStatus, ReplicaHost};
 use std::sync::Arc;
@@ -116,8 +115,7 @@ impl Node {
         self.recreated_tables.apply_map(&map, self.now);
         self.peers.network.apply_map(map.clone());
         self.host.set_locations(map.clone());
-        let removed_nodes = map.nodes.values().filter(|node| node.state == NodeState::Removed);
-        self.host.set_removed_nodes(removed_nodes.map(|node| node.id));
+        self.host.set_removed_nodes(self.agent.iterate_removed_nodes());
         let local_nodes = map.nodes.values().filter(|node| self.agent.is_in_own_process(node));
         self.host.set_local_nodes(local_nodes.map(|node| node.id));
         for group_id in self.host.list_groups() {

@@ -8,6 +8,12 @@ fn has_replica(description: &NodeDescription, group_id: GroupId) -> bool {
     description.replicas.iter().any(|replica| replica.group_id == group_id)
 }
 
+/// Returns whether any replica waits for `node_id`.
+pub(crate) fn is_awaited(descriptions: &BTreeMap<NodeId, NodeDescription>, node_id: NodeId) -> bool {
+    let mut replicas = descriptions.values().flat_map(|description| &description.replicas);
+    replicas.any(|replica| replica.awaited_nodes.contains(&node_id))
+}
+
 /// Returns whether a rejoin waits for a replica that `node_id` has lost, although that node answers. Its disk is then
 /// older than the replica, and only its removal ends the wait.
 pub(crate) fn is_awaited_without_replica(descriptions: &BTreeMap<NodeId, NodeDescription>, node_id: NodeId) -> bool {

@@ -27,7 +27,7 @@ type PendingAnswer = (PeerAddress, u64);
 pub(super) struct MapCopy {
     pub versioned: VersionedMap,
     pub published: Arc<ClusterMap>,
-    /// Removals that the controller's map does not show yet.
+    /// Removals that the controller's map does not show yet. A stored map can be too old to have their nodes at all.
     pub removed_nodes: BTreeSet<NodeId>,
     /// For each node that announced another address: the address in the controller's map, and the announced one.
     moved_nodes: BTreeMap<NodeId, (PeerAddress, PeerAddress)>,
@@ -69,6 +69,12 @@ impl Agent {
         }
         self.resume_bootstrap(now);
         self.persist_if_due(now);
+    }
+
+    /// Returns the nodes that an operator has removed, also those that the published map lacks.
+    pub fn iterate_removed_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let nodes = self.get_map().nodes.values().filter(|node| node.state == NodeState::Removed);
+        nodes.map(|node| node.id).chain(self.copy.removed_nodes.iter().copied())
     }
 
     pub(super) fn is_bootstrap_map_durable(&self) -> bool {
@@ -125,7 +131,7 @@ impl Agent {
     pub(super) fn publish_map(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
         let mut map = copy.versioned.get_map().clone();
-        copy.removed_nodes.retain(|id| map.nodes.get(id).is_some_and(|node| node.state != NodeState::Removed));
+        copy.removed_nodes.retain(|&id| !map.is_node_removed(id));
         copy.moved_nodes
             .retain(|id, (old, new)| old != new && map.nodes.get(id).is_some_and(|n| n.peer_address == *old));
         for &node_id in &copy.removed_nodes {

@@ -6,7 +6,7 @@ use super::clocks::ClockReadings;
 use super::tasks::{Reply, Target};
 use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
-use crate::admin::removal::{count_dependent_groups, describe_removal, is_awaited_without_replica};
+use crate::admin::removal::{count_dependent_groups, describe_removal, is_awaited, is_awaited_without_replica};
 use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
 use crate::messages::{Answer, ControllerRequest, ControllerResponse, NodeDescription, Query, encode_catalog_request};
@@ -169,12 +169,21 @@ impl Agent {
     }
 
     fn start_probe(&self, node_id: NodeId, deadline: MonotonicTime) -> StepResult {
-        let mut addresses: Vec<_> = self.find_shards(node_id)?.iter().map(|shard| shard.peer_address.clone()).collect();
+        let mut addresses: Vec<_> =
+            iterate_shards(self.get_map(), node_id).map(|shard| shard.peer_address.clone()).collect();
         addresses.extend(self.list_member_addresses(&[]));
         addresses.sort();
         addresses.dedup();
         let targets = addresses.into_iter().map(|address| Target::Node(address, Query::Describe)).collect();
         Ok(Step::Call(Operation::Probe { node_id, deadline, descriptions: Descriptions::new() }, targets))
+    }
+
+    fn start_removal(&self, node_id: NodeId, shard_ids: Vec<NodeId>, descriptions: &Descriptions) -> StepResult {
+        let dependent_group_count = count_dependent_groups(self.get_map(), descriptions, &shard_ids);
+        let unconfirmed_addresses = self.list_member_addresses(&shard_ids);
+        let targets = unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(shard_ids.clone())));
+        let targets = targets.collect();
+        Ok(Step::Call(Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses }, targets))
     }
 
     pub(super) fn start_operation(&mut self, now: MonotonicTime, request: AdminRequest) -> StepResult {
@@ -275,6 +284,12 @@ impl Agent {
                 None => Ok(Step::Done(collector.build_response())),
             },
             Operation::Change { group_id, message, response } => finish_change(group_id, message, response),
+            // A group's log can name a voter that joined after every surviving node had last stored its map.
+            Operation::Probe { node_id, descriptions, .. }
+                if !self.get_map().nodes.contains_key(&node_id) && is_awaited(&descriptions, node_id) =>
+            {
+                self.start_removal(node_id, vec![node_id], &descriptions)
+            }
             Operation::Probe { node_id, deadline, descriptions } => {
                 let mut shards = self.find_shards(node_id)?;
                 let blocks_rejoin = shards.iter().any(|shard| is_awaited_without_replica(&descriptions, shard.id));
@@ -290,13 +305,7 @@ impl Agent {
                     let operation = Operation::Probe { node_id, deadline, descriptions };
                     return Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL));
                 }
-                let shard_ids: Vec<_> = shards.iter().map(|shard| shard.id).collect();
-                let dependent_group_count = count_dependent_groups(self.get_map(), &descriptions, &shard_ids);
-                let unconfirmed_addresses = self.list_member_addresses(&shard_ids);
-                let targets =
-                    unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(shard_ids.clone())));
-                let targets = targets.collect();
-                Ok(Step::Call(Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses }, targets))
+                self.start_removal(node_id, shards.iter().map(|shard| shard.id).collect(), &descriptions)
             }
             Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses } => {
                 confirm_change(describe_removal(node_id, dependent_group_count, &unconfirmed_addresses))

@@ -1,7 +1,7 @@
 //! Nodes whose disks could be old copies.
 
 use crate::harness::*;
-use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -45,6 +45,54 @@ fn test_awaited_node_that_answers_without_its_replicas_can_be_removed() {
     cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
     cluster.advance_time(5 * SECOND);
     table.assert_values(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    // A large map is stored rarely.
+    for index in 0..1_000 {
+        let request = CatalogRequest::Create {
+            name: format!("table{index}"),
+            key_schema: table.0.key_schema.clone(),
+            settings: TableSettings::default(),
+            created_unix_ms: 0,
+            call: CallIdentity::new(cluster.allocate_id().into(), 1),
+        };
+        cluster.execute_request(0, ClientRequest::Catalog(request)).unwrap();
+    }
+    cluster.advance_time(10 * SECOND);
+    let old_node_id = cluster.get_node(2).get_node_id();
+    cluster.crash_node(2);
+    cluster.disks[2].restore_image(&Default::default());
+    cluster.advance_time(10 * SECOND);
+    let limits =
+        AdminRequest::SetLimits { table: TABLE_NAME.into(), size_bytes: None, write_rate: Some(99), read_rate: None };
+    cluster.execute_admin_request(0, limits).unwrap();
+    cluster.start_node(2);
+    cluster.wait_for_replication();
+    let node_id = cluster.get_node(2).get_node_id();
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| reboot_node(&mut cluster, index));
+    cluster.advance_time(5 * SECOND);
+    assert!(cluster.iterate_nodes().all(|(_, node)| !node.get_map().nodes.contains_key(&node_id)));
+    assert!(read_item(&mut cluster, &table, 0).is_err());
+
+    let result = cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id: NodeId(node_id.0 + 1) });
+    assert!(matches!(result, Err(AdminError::NotFound(_))), "result={result:?}");
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    (0..2).for_each(|index| reboot_node(&mut cluster, index));
+    cluster.advance_time(5 * SECOND);
+    // The stored placements still name the id that the node had before it was emptied.
+    let result = cluster.execute_admin_request(0, AdminRequest::Status);
+    let Ok(AdminResponse::Status(status)) = result else { panic!("result={result:?}") };
+    assert!(status.groups.iter().all(|group| group.waiting_for == [old_node_id]), "status={status:?}");
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id: old_node_id }).unwrap();
+    cluster.advance_time(5 * SECOND);
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+    cluster.poll_until(|cluster| cluster.get_node(0).get_map().is_node_removed(node_id));
 }
 
 #[test]
