@@ -7,6 +7,7 @@ mod degraded_nodes;
 mod detours;
 mod full_disks;
 mod harness;
+mod healed_partitions;
 mod health;
 mod heat;
 mod known_issues;
