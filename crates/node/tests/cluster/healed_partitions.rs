@@ -45,6 +45,11 @@ fn measure_outage_after_healing(seed: u64) -> Duration {
     cluster.heal_network();
     let healed_at = cluster.now;
     for gateway in 0..NODE_COUNT {
+        // A gateway refuses at once the requests for a group that has long had no leader.
+        cluster.poll_until(|cluster| {
+            let keys = (0..200).map(|id| table.build_key(id)).collect();
+            cluster.execute_request(gateway, ClientRequest::Read(keys, 1)).is_ok()
+        });
         table.assert_values(&mut cluster, gateway, 0..200, 5);
     }
     table.put_items(&mut cluster, rng.usize(..NODE_COUNT), 0..200, 6);
