@@ -36,6 +36,7 @@ pub(crate) enum RecordKind {
     TreeCounts = 6,
     RetriedWrite = 7,
     IntentClock = 8,
+    IntentClockEpoch = 9,
     ChangeLog = 16,
     WriteDate = 17,
 }

@@ -72,15 +72,20 @@ pub struct PartitionLeader {
 }
 
 impl PartitionLeader {
-    /// Derives the leader's state from the store, to which every entry of earlier terms has been applied.
-    pub fn load(context: &mut LeaderContext<'_>, group_id: GroupId, config: PartitionConfig) -> Self {
-        let tree = Tree::load(context.store, group_id, context.now);
+    /// Loads the rest of the state, in the last step of a [`crate::PartitionLoader`].
+    pub(crate) fn load(
+        context: &mut LeaderContext<'_>,
+        group_id: GroupId,
+        config: PartitionConfig,
+        tree: Tree,
+        intents: Intents,
+    ) -> Self {
         tree.publish_missing_routes(context);
         Self {
             group_id,
             state: GroupState::load(context),
             ownership_index: 0,
-            intents: Intents::load(context.store, context.now, |key| tree.leaves.get(key).is_some()),
+            intents,
             tree,
             queues: Queues::default(),
             request_budget: TurnBudget::default(),
@@ -118,6 +123,7 @@ impl PartitionLeader {
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
         if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.migrations.has_sealed_range() {
+            self.intents.save_epoch_once(context);
             self.intents.get_clock().save(context.store, context.now);
         }
         context.counters.relogged_intent_count +=

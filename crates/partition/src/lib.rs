@@ -9,6 +9,7 @@ mod inspection;
 mod intents;
 mod layout;
 mod leader;
+mod loader;
 mod migration;
 mod operations;
 mod queue;
@@ -24,6 +25,7 @@ mod versions;
 pub use config::{ConflictRule, PartitionConfig};
 pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
+pub use loader::{LoadProgress, PartitionLoader};
 pub use migration::{RangeCopy, list_stored_ranges};
 pub use retention::RecordIndexSize;
 pub use salvage::{

@@ -3,11 +3,11 @@
 //! Invariant: a key that the group ever owned is in exactly one of the two maps, so the tree alone reaches every key
 //! from its root. Forwarders within the group route nothing, so only the most recent ones are kept, for display.
 
-use crate::layout::RecordKind;
+use crate::layout::{METADATA, RecordKind};
 use crate::shape::Traffic;
-use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    GroupId, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, PartitionId, RangeMap, Route,
+    GroupId, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, PartitionId, RangeMap, Route, decode_stored,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Sub};
@@ -117,16 +117,40 @@ fn build_route((range, &(group_id, generation)): (&KeyRange, &(GroupId, u64))) -
 }
 
 impl Tree {
+    pub(crate) fn new(group_id: GroupId) -> Self {
+        Self { group_id, counts: TreeCounts::default(), leaves: RangeMap::default(), departures: RangeMap::default() }
+    }
+
+    /// Reads the whole tree at once.
     pub(crate) fn load(store: &mut dyn GroupStore, group_id: GroupId, now: MonotonicTime) -> Self {
-        let counts = RecordKind::TreeCounts.load_records(store).pop().unwrap_or_default();
-        let mut tree = Self { group_id, counts, leaves: RangeMap::default(), departures: RangeMap::default() };
-        for record in RecordKind::Leaf.load_records::<LeafRecord>(store) {
-            tree.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now)));
-        }
-        for route in RecordKind::Departure.load_records::<Route>(store) {
-            tree.departures.insert(route.range, (route.group_id, route.generation));
-        }
+        let mut tree = Self::new(group_id);
+        store.scan(METADATA, &Self::get_record_range(), Direction::Forward, &mut |key, value| {
+            tree.add_stored_record(key, value, now);
+            true
+        });
+        tree.load_counts(store);
         tree
+    }
+
+    /// Returns the keys of the stored leaves and departures, whose kinds are adjacent.
+    pub(crate) fn get_record_range() -> KeyRange {
+        let end = KeyRange::from_prefix(&RecordKind::Departure.build_key(&[])).end;
+        KeyRange { start: RecordKind::Leaf.build_key(&[]), end }
+    }
+
+    /// Adds an entry of [`Self::get_record_range`].
+    pub(crate) fn add_stored_record(&mut self, key: &[u8], value: &[u8], now: MonotonicTime) {
+        if key[0] == RecordKind::Leaf as u8 {
+            let record: LeafRecord = decode_stored(value);
+            self.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now)));
+        } else {
+            let route: Route = decode_stored(value);
+            self.departures.insert(route.range, (route.group_id, route.generation));
+        }
+    }
+
+    pub(crate) fn load_counts(&mut self, store: &mut dyn GroupStore) {
+        self.counts = RecordKind::TreeCounts.load_records(store).pop().unwrap_or_default();
     }
 
     /// Publishes the route of each leaf that the node would look for in another group. Routes exist only in memory, so

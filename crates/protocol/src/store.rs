@@ -119,6 +119,11 @@ pub trait GroupStore {
         None
     }
 
+    /// Returns whether this replica has logged an entry with a write since it started.
+    fn has_logged_entry(&self) -> bool {
+        true
+    }
+
     /// Writes an [`Effect::Insert`] that this leader's reads can miss. The caller keeps `value`, and later deletes the
     /// key or passes it to [`Self::move_staged_value`].
     fn stage_value(&mut self, column: Column, key: Key, value: Bytes) {

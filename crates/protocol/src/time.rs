@@ -36,19 +36,26 @@ pub struct Timestamp(#[serde(with = "postcard::fixint::le")] pub u64);
 pub struct HybridClock {
     latest: u64,
     advanced_at: MonotonicTime,
+    wall_time: Duration,
 }
 
 impl HybridClock {
     /// Creates a clock that reads `unix_time` at `now`.
     pub fn new(unix_time: Duration, now: MonotonicTime) -> Self {
         // The bound leaves 292 years of range after any wall clock reading.
-        Self { latest: unix_time.as_nanos().min(i64::MAX as u128) as u64, advanced_at: now }
+        Self { latest: unix_time.as_nanos().min(i64::MAX as u128) as u64, advanced_at: now, wall_time: unix_time }
     }
 
     /// Adds the monotonic time that passed since the last call.
     pub fn advance_to(&mut self, now: MonotonicTime) {
         self.latest = self.latest.saturating_add(now.0.saturating_sub(self.advanced_at.0));
+        self.wall_time = self.wall_time.saturating_add(now - self.advanced_at);
         self.advanced_at = self.advanced_at.max(now);
+    }
+
+    /// Returns the Unix time of the start plus the monotonic time since. No observed timestamp changes it.
+    pub fn get_wall_time(&self) -> Duration {
+        self.wall_time
     }
 
     /// Makes every later timestamp greater than `timestamp`.

@@ -12,7 +12,7 @@ pub(crate) use context::{GroupContext, Requester};
 pub(crate) use executor::LeadershipId;
 
 use coppicedb_controller::Controller;
-use coppicedb_partition::{PartitionConfig, PartitionLeader, RecordIndexSize};
+use coppicedb_partition::{LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader, RecordIndexSize};
 use coppicedb_protocol::{
     AttemptId, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore,
     LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload, PartitionCounters, Term,
@@ -57,6 +57,8 @@ struct Leadership {
 pub(crate) struct LedGroups {
     config: PartitionConfig,
     leaderships: FxHashMap<GroupId, Leadership>,
+    /// The leaderships that cannot serve yet, with their terms. Each turn takes one step of each.
+    loaders: BTreeMap<GroupId, (Term, Box<PartitionLoader>)>,
     /// Requests that wait for a group, with the end of their wait.
     queued_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
     /// No later than the next tick of any leadership.
@@ -71,6 +73,7 @@ impl LedGroups {
         Self {
             config,
             leaderships: FxHashMap::default(),
+            loaders: BTreeMap::new(),
             queued_requests: BTreeMap::new(),
             next_tick: NEVER,
             max_index_bytes,
@@ -123,6 +126,9 @@ impl LedGroups {
     }
 
     pub fn get_next_deadline(&self) -> MonotonicTime {
+        if !self.loaders.is_empty() {
+            return MonotonicTime::default();
+        }
         self.queued_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
     }
 
@@ -176,6 +182,9 @@ impl LedGroups {
     }
 
     pub fn handle_tick(&mut self, context: &mut GroupContext<'_>) {
+        for (group_id, (term, loader)) in std::mem::take(&mut self.loaders) {
+            self.advance_loader(context, LeadershipId { group_id, term }, loader);
+        }
         if context.now < self.next_tick {
             return;
         }
@@ -268,20 +277,42 @@ impl LedGroups {
 
     fn begin_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
         let Some(term) = context.host.get_leader_store(group_id).map(|store| store.get_term()) else { return };
-        let mut pending = PendingOutputs::new(LeadershipId { group_id, term });
-        let state_machine = self.executor.run_state_machine(context, &mut pending, |context| match group_id {
-            GroupId::CONTROLLER => LeaderStateMachine::Controller(Box::new(Controller::load(context))),
-            _ => LeaderStateMachine::Partition(Box::new(PartitionLeader::load(context, group_id, self.config.clone()))),
-        });
-        if let Some(mut state_machine) = state_machine {
-            let next_tick = state_machine.get_leader().get_next_tick();
-            self.next_tick = self.next_tick.min(next_tick);
-            self.leaderships.insert(group_id, Leadership { state_machine, pending, next_tick });
-            self.account_for_records(context.host);
+        let id = LeadershipId { group_id, term };
+        if group_id != GroupId::CONTROLLER {
+            return self.advance_loader(context, id, PartitionLoader::new(group_id, self.config.clone()));
+        }
+        let mut pending = PendingOutputs::new(id);
+        if let Some(controller) = self.executor.run_state_machine(context, &mut pending, Controller::load) {
+            self.insert_leadership(context, LeaderStateMachine::Controller(Box::new(controller)), pending);
         }
     }
 
+    /// Drops `loader` if its leadership has ended.
+    fn advance_loader(&mut self, context: &mut GroupContext<'_>, id: LeadershipId, loader: Box<PartitionLoader>) {
+        let mut pending = PendingOutputs::new(id);
+        match self.executor.run_state_machine(context, &mut pending, |context| loader.run_step(context)) {
+            Some(LoadProgress::Loading(loader)) => drop(self.loaders.insert(id.group_id, (id.term, loader))),
+            Some(LoadProgress::Ready(leader)) => {
+                self.insert_leadership(context, LeaderStateMachine::Partition(leader), pending);
+            }
+            None => {}
+        }
+    }
+
+    fn insert_leadership(
+        &mut self,
+        context: &mut GroupContext<'_>,
+        mut state_machine: LeaderStateMachine,
+        pending: PendingOutputs,
+    ) {
+        let next_tick = state_machine.get_leader().get_next_tick();
+        self.next_tick = self.next_tick.min(next_tick);
+        self.leaderships.insert(pending.get_leadership_id().group_id, Leadership { state_machine, pending, next_tick });
+        self.account_for_records(context.host);
+    }
+
     fn end_leadership(&mut self, context: &mut GroupContext<'_>, group_id: GroupId) {
+        self.loaders.remove(&group_id);
         if let Some(Leadership { mut state_machine, pending, .. }) = self.leaderships.remove(&group_id) {
             self.executor.finish_leadership(context, pending, state_machine.get_leader().take_queued_request_ids());
         }

@@ -43,6 +43,8 @@ pub struct Cluster {
     pub slow_disk: Option<(usize, Duration)>,
     /// The bandwidth of the link into each node, whose queue is unbounded.
     pub link_bytes_per_second: f64,
+    /// Otherwise each node starts with a wall clock time of its own, which is the same at every start.
+    pub has_correct_clocks: bool,
     pub failures: Vec<(usize, NodeError)>,
     pub configs: Vec<NodeConfig>,
     processes: Vec<Option<Process>>,
@@ -84,6 +86,7 @@ impl Cluster {
             max_turn_bytes: 0,
             slow_disk: None,
             link_bytes_per_second: f64::INFINITY,
+            has_correct_clocks: false,
             failures: Vec::new(),
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
@@ -102,7 +105,11 @@ impl Cluster {
         let Opened { storage, log_worker, checkpoint_worker, recovery } =
             Storage::open(self.disks[index].create_disk(), storage_config).unwrap();
         let config = self.configs[index].clone();
-        let unix_time = Duration::from_secs(1_000 * index as u64);
+        let unix_time = if self.has_correct_clocks {
+            Duration::from_nanos(self.now.0)
+        } else {
+            Duration::from_secs(1_000 * index as u64)
+        };
         let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, self.allocate_id()).unwrap();
         self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now });
     }

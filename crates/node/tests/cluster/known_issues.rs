@@ -54,20 +54,3 @@ fn test_cluster_of_two_zones_survives_the_loss_of_either() {
     let result = cluster.wait_for_response(token);
     assert!(result.is_ok(), "known issue 131: result={result:?}");
 }
-
-#[test]
-#[should_panic(expected = "known issue 34")]
-fn test_lifetime_of_an_intent_includes_an_outage_of_its_group() {
-    let (mut cluster, table) = create_cluster(1);
-    assert_committed(&cluster.execute_request(0, create_update_of_all_items(&table, 1, 1)));
-    (0..3).for_each(|index| cluster.crash_node(index));
-    cluster.advance_time(60 * SECOND);
-    (0..3).for_each(|index| cluster.start_node(index));
-    table.assert_values(&mut cluster, 0, 0..ITEM_COUNT, 1);
-    cluster.advance_time(5 * SECOND);
-    let metrics: Vec<_> = cluster.iterate_nodes().map(|(_, node)| node.get_metrics()).collect();
-    assert!(metrics.iter().any(|metrics| metrics.router.recovery_count > 0), "no intent outlived the outage");
-    let lifetime_ms =
-        metrics.iter().map(|metrics| metrics.partition.intent_lifetimes.get_max().as_millis()).max().unwrap();
-    assert!(lifetime_ms >= 60_000, "known issue 34: lifetime_ms={lifetime_ms}");
-}

@@ -11,6 +11,7 @@ mod healed_partitions;
 mod health;
 mod heat;
 mod known_issues;
+mod loaded_intents;
 mod lost_ledger;
 mod memory;
 mod other_clusters;

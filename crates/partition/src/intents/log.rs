@@ -79,36 +79,39 @@ pub(crate) struct IntentLog {
 }
 
 impl IntentLog {
-    /// Returns the log and the intents that remain after its events.
-    pub(crate) fn load(store: &mut dyn GroupStore) -> (Self, BTreeMap<Slot, LoadedIntent>) {
-        let mut log = Self::default();
-        let mut intents = BTreeMap::new();
-        store.scan(INTENT_LOG, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
-            log.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
-            for event in iterate_stored::<Event<IntentRecord>>(value) {
-                let replaced = match event {
-                    Event::Saved(slot, record, time) => {
-                        intents.insert(slot, LoadedIntent::new(record, time, log.pin_last_bundle()))
-                    }
-                    Event::SavedWithoutTime(slot, record) => {
-                        intents.insert(slot, LoadedIntent::new(record, IntentTime::default(), log.pin_last_bundle()))
-                    }
-                    Event::Removed(slot) => intents.remove(&slot),
-                    Event::Committed(slot) => {
-                        intents.entry(slot).and_modify(|intent| intent.record.state = IntentState::Committed);
-                        None
-                    }
-                    Event::Probed(slot) => {
-                        intents.entry(slot).and_modify(|intent| intent.is_probed = true);
-                        None
-                    }
-                };
-                if let Some(LoadedIntent { pin, .. }) = replaced {
-                    log.release_pin(pin);
+    /// Adds the next stored bundle to the log, and applies its events to `intents`.
+    pub(super) fn replay_bundle(&mut self, key: &[u8], value: &[u8], intents: &mut BTreeMap<Slot, LoadedIntent>) {
+        self.bundles.push_back(Bundle { last_event: Slot::from_key(key), pin_count: 0 });
+        for event in iterate_stored::<Event<IntentRecord>>(value) {
+            let replaced = match event {
+                Event::Saved(slot, record, time) => {
+                    intents.insert(slot, LoadedIntent::new(record, time, self.pin_last_bundle()))
                 }
+                Event::SavedWithoutTime(slot, record) => {
+                    intents.insert(slot, LoadedIntent::new(record, IntentTime::default(), self.pin_last_bundle()))
+                }
+                Event::Removed(slot) => intents.remove(&slot),
+                Event::Committed(slot) => {
+                    intents.entry(slot).and_modify(|intent| intent.record.state = IntentState::Committed);
+                    None
+                }
+                Event::Probed(slot) => {
+                    intents.entry(slot).and_modify(|intent| intent.is_probed = true);
+                    None
+                }
+            };
+            if let Some(LoadedIntent { pin, .. }) = replaced {
+                self.release_pin(pin);
             }
-            true
-        });
+        }
+    }
+
+    /// Moves the intents of format version 1 to the end of the log, and adds them to `intents`.
+    pub(super) fn move_single_intents(
+        &mut self,
+        store: &mut dyn GroupStore,
+        intents: &mut BTreeMap<Slot, LoadedIntent>,
+    ) {
         let mut single_intents = Vec::new();
         store.scan(SINGLE_INTENTS, &KeyRange::ALL, Direction::Forward, &mut |key, value| {
             single_intents.push((Slot::from_key(key), decode_stored(value)));
@@ -116,10 +119,9 @@ impl IntentLog {
         });
         for (slot, record) in single_intents {
             store.write(Effect::Delete { column: SINGLE_INTENTS, key: slot.to_key() });
-            let pin = log.save_intent(store, slot, &record, IntentTime::default());
+            let pin = self.save_intent(store, slot, &record, IntentTime::default());
             intents.insert(slot, LoadedIntent::new(record, IntentTime::default(), pin));
         }
-        (log, intents)
     }
 
     pub(crate) fn get_bundle_count(&self) -> usize {

@@ -3,11 +3,13 @@
 //! Invariant: an intent has a holder in [`ItemLocks`] exactly while it is not a marker.
 
 pub(crate) mod clock;
+mod loader;
 mod locks;
 pub(crate) mod log;
 mod record;
 mod unlocks;
 
+pub(crate) use loader::IntentLoader;
 pub(crate) use locks::ItemLocks;
 pub(crate) use record::{IntentRecord, IntentState};
 
@@ -18,7 +20,7 @@ use coppicedb_model::{Item, Key, KeyRange, WriteAction, WriteKind, preload_memor
 use coppicedb_protocol::{
     AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
 };
-use log::{Event, IntentLog, LoadedIntent, Pin, Slot};
+use log::{Event, IntentLog, Pin, Slot};
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -106,27 +108,12 @@ pub(crate) struct Intents {
     table: IntentTable,
     log: IntentLog,
     clock: IntentClock,
+    has_saved_epoch: bool,
     pub(crate) locks: ItemLocks,
     pub(crate) unlocks: UnlockIndexes,
 }
 
 impl Intents {
-    /// The release of a marker is not logged, so one can reappear here. Recovery releases it again, unless the group no
-    /// longer owns its key.
-    pub(crate) fn load(store: &mut dyn GroupStore, now: MonotonicTime, is_owned: impl Fn(&Key) -> bool) -> Self {
-        let (log, records) = IntentLog::load(store);
-        let clock = IntentClock::load(store, now, records.values().map(|intent| intent.prepared_at));
-        let mut intents = Self { log, clock, ..Self::default() };
-        for (slot, LoadedIntent { record, prepared_at, pin, is_probed }) in records {
-            if is_owned(&record.key) || !record.is_marker() {
-                intents.register_intent(record, slot, pin, None, prepared_at, now).is_probed = is_probed;
-            } else {
-                intents.log.release_pin(pin);
-            }
-        }
-        intents
-    }
-
     fn register_intent(
         &mut self,
         record: IntentRecord,
@@ -385,6 +372,13 @@ impl Intents {
         let selected: Vec<_> = selected.collect();
         let remove = |((attempt, key), item)| Some((self.remove_intent(store, attempt, &key)?, item));
         selected.into_iter().filter_map(remove).collect()
+    }
+
+    /// Precedes each entry with an intent or a reading of the clock. A leader without either writes nothing.
+    pub(crate) fn save_epoch_once(&mut self, context: &mut LeaderContext<'_>) {
+        if !std::mem::replace(&mut self.has_saved_epoch, true) {
+            self.clock.save_epoch(context);
+        }
     }
 
     pub(crate) fn get_clock(&self) -> IntentClock {

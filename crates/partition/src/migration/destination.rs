@@ -134,6 +134,7 @@ impl PartitionLeader {
             for (index, (record, staged_item)) in handoff.intents.into_iter().enumerate() {
                 let prepared_at = handoff.prepare_times.get(index).copied().unwrap_or_default();
                 let age = source_clock.expect("every step has a reading").measure_age(prepared_at, context.now);
+                self.intents.save_epoch_once(context);
                 self.intents.import_intent(context.store, context.now, record, staged_item, age);
             }
             self.intents.locks.mark_import();

@@ -153,6 +153,7 @@ impl PartitionLeader {
     ) -> Timestamp {
         context.clock.observe_timestamp(prepare.attempt.time);
         let vote = self.state.issue_timestamp(context);
+        self.intents.save_epoch_once(context);
         let Prepare { attempt, priority, ref ledger_key, .. } = *prepare;
         let build_record =
             |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };

@@ -1,7 +1,7 @@
 //! Two groups whose writes commit at once, with manual time and manual delivery of calls between them.
 
 use coppicedb_model::*;
-use coppicedb_partition::{PartitionConfig, PartitionLeader};
+use coppicedb_partition::{LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader};
 use coppicedb_protocol::*;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub struct Cluster {
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
+    /// The steps in which all leaders have loaded their state.
+    pub load_step_count: usize,
     pub last_reply_barrier: Barrier,
     pub recoveries: Vec<AttemptId>,
     pub wounds: Vec<AttemptId>,
@@ -112,6 +114,7 @@ impl Cluster {
             counters: PartitionCounters::default(),
             queueing_delay: Duration::ZERO,
             largest_entry_bytes: 0,
+            load_step_count: 0,
             last_reply_barrier: Barrier::default(),
             recoveries: Vec::new(),
             wounds: Vec::new(),
@@ -149,7 +152,16 @@ impl Cluster {
             queueing_delay: self.queueing_delay,
             outputs: &mut outputs,
         };
-        let leader = leader.get_or_insert_with(|| PartitionLeader::load(&mut context, group_id, self.config.clone()));
+        let leader = leader.get_or_insert_with(|| {
+            let mut loader = PartitionLoader::new(group_id, self.config.clone());
+            loop {
+                self.load_step_count += 1;
+                match loader.run_step(&mut context) {
+                    LoadProgress::Loading(next_loader) => loader = next_loader,
+                    LoadProgress::Ready(leader) => break *leader,
+                }
+            }
+        });
         let result = call(leader, &mut context);
         self.largest_entry_bytes = self.largest_entry_bytes.max(store.finish_batch(self.now));
         for (barrier, output) in outputs {

@@ -6,7 +6,7 @@ mod escrow_reads;
 mod evaluation_limits;
 mod harness;
 mod intent_ages;
-mod known_issues;
+mod loading;
 mod migration;
 mod migration_progress;
 mod ordered_puts;

@@ -151,6 +151,7 @@ pub struct LeaderStore<'a> {
     open_index: LogIndex,
     max_batch_bytes: usize,
     last_entry_time: Option<MonotonicTime>,
+    has_logged_entry: bool,
     initial_damaged_read_count: u64,
     lacks_space: bool,
 }
@@ -166,7 +167,7 @@ impl<'a> LeaderStore<'a> {
         let term = core.raft.term;
         let commit_index = core.raft.raft_log.committed;
         let open_index = core.raft.raft_log.last_index() + 1;
-        let Core { group_id, store_id, last_entry_time, .. } = *core;
+        let Core { group_id, store_id, last_entry_time, has_logged_entry, .. } = *core;
         let initial_damaged_read_count = storage.get_damaged_read_count();
         Self {
             overlay,
@@ -178,6 +179,7 @@ impl<'a> LeaderStore<'a> {
             open_index,
             max_batch_bytes,
             last_entry_time,
+            has_logged_entry,
             initial_damaged_read_count,
             lacks_space,
         }
@@ -319,6 +321,10 @@ impl GroupStore for LeaderStore<'_> {
 
     fn is_batch_full(&self) -> bool {
         self.overlay.get_open_bytes() >= self.max_batch_bytes
+    }
+
+    fn has_logged_entry(&self) -> bool {
+        self.has_logged_entry
     }
 
     fn get_last_entry_time(&self) -> Option<MonotonicTime> {

@@ -48,6 +48,8 @@ pub(crate) struct Core {
     pub term_sequence: LogSequence,
     /// The end of the replica's first turn, or of the last that logged a non-empty entry. `None` during such a turn.
     pub last_entry_time: Option<MonotonicTime>,
+    /// A turn has logged a non-empty entry.
+    pub has_logged_entry: bool,
 }
 
 impl Core {
@@ -159,6 +161,7 @@ impl Replica {
                 raft,
                 term_sequence: NO_RECORD,
                 last_entry_time: None,
+                has_logged_entry: false,
             },
             leadership: None,
             barrier_progress: BarrierProgress::default(),
@@ -284,6 +287,7 @@ impl Replica {
                 raft_log.store.append_entry(entry.clone());
                 if !entry.data.is_empty() {
                     self.core.last_entry_time = None;
+                    self.core.has_logged_entry = true;
                 }
             }
             raft_log.stable_entries(last.index, last.term);
