@@ -1,12 +1,15 @@
 //! Point-in-time reads that outlive the turn in which they began.
 
+use std::mem;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
+use parking_lot::Mutex;
 
 use crate::store::Layers;
-use crate::{SpaceId, StorageError, Visitor};
+use crate::{SpaceId, StorageError, Visitor, WriteBuffer};
 
 /// An unchanging view of a range of spaces. It pins their buffered writes and engine files until it is dropped.
 ///
@@ -14,6 +17,18 @@ use crate::{SpaceId, StorageError, Visitor};
 pub struct StoreSnapshot {
     pub(crate) layers: Layers,
     pub(crate) spaces: Range<SpaceId>,
+    pub(crate) released_buffers: ReleasedBuffers,
+}
+
+/// The write buffers that the checkpoint worker has yet to free.
+pub(crate) type ReleasedBuffers = Arc<Mutex<Vec<WriteBuffer>>>;
+
+impl Drop for StoreSnapshot {
+    /// After a checkpoint the snapshot is the last owner of its buffers, and freeing them would take a long turn.
+    fn drop(&mut self) {
+        let buffers = [&mut self.layers.active, &mut self.layers.frozen].map(mem::take);
+        self.released_buffers.lock().extend(buffers.into_iter().filter(|buffer| !buffer.is_empty()));
+    }
 }
 
 /// The position of the next entry of a [`StoreSnapshot`]. The default is the start.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key, KeyMap, KeyRange};
+use coppicedb_model::{Direction, Key, KeyMap, KeyRange, SharedKeyMap};
 
 use crate::arena::ValueArena;
 use crate::merge::{BaseScan, Merge};
@@ -41,7 +41,7 @@ struct Entry {
 /// The buffered changes of one space.
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
-    entries: KeyMap<Entry>,
+    entries: SharedKeyMap<Entry>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
@@ -147,7 +147,7 @@ impl SpaceBuffer {
     }
 }
 
-/// Changes to many spaces, readable on top of a base store. A clone shares each space until one side writes to it.
+/// Changes to many spaces, readable on top of a base store. A clone shares each block of keys until one side writes to it.
 #[derive(Clone, Debug, Default)]
 pub struct WriteBuffer {
     spaces: BTreeMap<SpaceId, Arc<SpaceBuffer>>,
@@ -334,5 +334,28 @@ impl WriteBuffer {
         self.deletion_count += buffer.deletion_count;
         self.size_bytes += buffer.get_size_bytes();
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_write_after_a_clone_copies_only_nearby_entries() {
+        const KEY_COUNT: u32 = 10_000;
+        let space = SpaceId(1);
+        let mut buffer = WriteBuffer::default();
+        (0..KEY_COUNT).for_each(|index| buffer.put(space, &index.to_be_bytes(), b"old"));
+        let snapshot = buffer.clone();
+        let key = (KEY_COUNT / 2).to_be_bytes();
+        buffer.put(space, &key, b"new");
+        assert_eq!([&snapshot, &buffer].map(|buffer| &buffer.get(space, &key).unwrap().unwrap()[..]), [b"old", b"new"]);
+        let is_copied = |index: &u32| {
+            let [left, right] = [&snapshot, &buffer].map(|buffer| buffer.get(space, &index.to_be_bytes()).unwrap());
+            !std::ptr::eq(left.unwrap(), right.unwrap())
+        };
+        let copied_count = (0..KEY_COUNT).filter(is_copied).count();
+        assert!(copied_count <= 64, "copied_count={copied_count}");
     }
 }

@@ -3,6 +3,8 @@
 //! Invariants: every key starts with `prefix`. `order` names each slot once, in ascending order of the keys.
 
 use crate::{Key, preload_memory};
+use std::borrow::Borrow;
+use std::sync::Arc;
 
 /// Stands for a key in a search, which reads the key itself only if the abbreviations are equal.
 #[derive(Clone, Copy)]
@@ -12,10 +14,28 @@ struct OrderEntry {
 }
 
 #[derive(Clone)]
-pub(super) struct Block<V> {
+pub struct Block<V> {
     prefix: Key,
     order: Vec<OrderEntry>,
     slots: Vec<(Key, V)>,
+}
+
+/// How a map holds a block of entries: by value, or shared with its clones.
+pub trait BlockHandle<V>: Borrow<Block<V>> + From<Block<V>> {
+    /// Returns the block for a change. A shared one is copied first.
+    fn make_mut(&mut self) -> &mut Block<V>;
+}
+
+impl<V> BlockHandle<V> for Block<V> {
+    fn make_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
+impl<V: Clone> BlockHandle<V> for Arc<Block<V>> {
+    fn make_mut(&mut self) -> &mut Block<V> {
+        Arc::make_mut(self)
+    }
 }
 
 impl<V> Default for Block<V> {

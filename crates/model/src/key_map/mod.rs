@@ -9,21 +9,27 @@
 mod block;
 
 use crate::{Key, preload_memory};
-use block::Block;
+use block::{Block, BlockHandle};
 use smallvec::SmallVec;
 use std::fmt;
+use std::marker::PhantomData;
 use std::ops::Bound;
+use std::sync::Arc;
 
 const MAX_BLOCK_ENTRY_COUNT: usize = 64;
 
 /// A map in the order of its keys.
 #[derive(Clone)]
-pub struct KeyMap<V> {
-    first_block: Block<V>,
+pub struct KeyMap<V, B = Block<V>> {
+    first_block: B,
     /// Each under a key that is above all keys of the previous block, and not above any of its own.
-    later_blocks: Block<Block<V>>,
+    later_blocks: Block<B>,
     entry_count: usize,
+    value_type: PhantomData<V>,
 }
+
+/// A [`KeyMap`] whose clones share each block until one of them changes it.
+pub type SharedKeyMap<V> = KeyMap<V, Arc<Block<V>>>;
 
 /// An entry, or the end of a block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,27 +39,32 @@ struct Position {
 }
 
 /// The result of one search of a [`KeyMap`], through which its key is read, set or removed.
-pub struct KeyMapEntry<'a, V> {
-    map: &'a mut KeyMap<V>,
+pub struct KeyMapEntry<'a, V, B = Block<V>> {
+    map: &'a mut KeyMap<V, B>,
     key: &'a [u8],
     position: Position,
     is_occupied: bool,
 }
 
 /// An iterator over consecutive entries of a [`KeyMap`].
-pub struct KeyMapRange<'a, V> {
-    map: &'a KeyMap<V>,
+pub struct KeyMapRange<'a, V, B = Block<V>> {
+    map: &'a KeyMap<V, B>,
     start: Position,
     end: Position,
 }
 
-impl<V> Default for KeyMap<V> {
+impl<V, B: BlockHandle<V>> Default for KeyMap<V, B> {
     fn default() -> Self {
-        Self { first_block: Block::default(), later_blocks: Block::default(), entry_count: 0 }
+        Self {
+            first_block: Block::default().into(),
+            later_blocks: Block::default(),
+            entry_count: 0,
+            value_type: PhantomData,
+        }
     }
 }
 
-impl<V> KeyMap<V> {
+impl<V, B: BlockHandle<V>> KeyMap<V, B> {
     /// Returns the number of entries.
     pub fn len(&self) -> usize {
         self.entry_count
@@ -81,25 +92,25 @@ impl<V> KeyMap<V> {
     }
 
     /// Searches for `key`, which need not be present.
-    pub fn find_entry<'a>(&'a mut self, key: &'a [u8]) -> KeyMapEntry<'a, V> {
+    pub fn find_entry<'a>(&'a mut self, key: &'a [u8]) -> KeyMapEntry<'a, V, B> {
         let (position, is_occupied) = self.search_key(key);
         KeyMapEntry { map: self, key, position, is_occupied }
     }
 
     /// Returns all entries.
-    pub fn iter(&self) -> KeyMapRange<'_, V> {
+    pub fn iter(&self) -> KeyMapRange<'_, V, B> {
         self.iterate_range(&[], Bound::Unbounded)
     }
 
     /// Returns the entries from `start` up to `end`.
-    pub fn iterate_range(&self, start: &[u8], end: Bound<&[u8]>) -> KeyMapRange<'_, V> {
+    pub fn iterate_range(&self, start: &[u8], end: Bound<&[u8]>) -> KeyMapRange<'_, V, B> {
         KeyMapRange { map: self, start: self.search_key(start).0, end: self.find_end(end) }
     }
 
     /// Returns all values in the order of their keys.
     pub fn iterate_values_mut(&mut self) -> impl Iterator<Item = &mut V> {
         let blocks = std::iter::once(&mut self.first_block).chain(self.later_blocks.iterate_values_mut());
-        blocks.flat_map(Block::iterate_values_mut)
+        blocks.flat_map(|block| block.make_mut().iterate_values_mut())
     }
 
     /// Removes those entries from `start` up to `end` for which `should_remove` returns true.
@@ -120,6 +131,7 @@ impl<V> KeyMap<V> {
     pub fn preload_entries<'a>(keys: impl Iterator<Item = (&'a Self, &'a [u8])>)
     where
         V: 'a,
+        B: 'a,
     {
         let mut blocks = SmallVec::<[_; 64]>::new();
         for (map, key) in keys {
@@ -132,11 +144,14 @@ impl<V> KeyMap<V> {
     }
 
     fn get_block(&self, block_index: usize) -> &Block<V> {
-        block_index.checked_sub(1).map_or(&self.first_block, |index| &self.later_blocks.get_entry(index).1)
+        block_index.checked_sub(1).map_or(&self.first_block, |index| &self.later_blocks.get_entry(index).1).borrow()
     }
 
     fn get_block_mut(&mut self, block_index: usize) -> &mut Block<V> {
-        block_index.checked_sub(1).map_or(&mut self.first_block, |index| self.later_blocks.get_value_mut(index))
+        block_index
+            .checked_sub(1)
+            .map_or(&mut self.first_block, |index| self.later_blocks.get_value_mut(index))
+            .make_mut()
     }
 
     fn get_entry(&self, position: Position) -> (&Key, &V) {
@@ -183,7 +198,7 @@ impl<V> KeyMap<V> {
         let block = self.get_block_mut(position.block_index);
         if block.len() == MAX_BLOCK_ENTRY_COUNT {
             let upper = block.split_off_half();
-            self.later_blocks.insert_entry(position.block_index, upper.get_entry(0).0.clone(), upper);
+            self.later_blocks.insert_entry(position.block_index, upper.get_entry(0).0.clone(), upper.into());
             position = self.search_key(key).0;
         }
         self.get_block_mut(position.block_index).insert_entry(position.entry_index, Key::copy_from_slice(key), value);
@@ -201,7 +216,7 @@ impl<V> KeyMap<V> {
     }
 }
 
-impl<V> KeyMapEntry<'_, V> {
+impl<V, B: BlockHandle<V>> KeyMapEntry<'_, V, B> {
     /// Returns the value, if the key is present.
     pub fn get_mut(&mut self) -> Option<&mut V> {
         self.is_occupied.then(|| self.map.get_value_mut(self.position))
@@ -221,7 +236,7 @@ impl<V> KeyMapEntry<'_, V> {
     }
 }
 
-impl<'a, V> Iterator for KeyMapRange<'a, V> {
+impl<'a, V, B: BlockHandle<V>> Iterator for KeyMapRange<'a, V, B> {
     type Item = (&'a Key, &'a V);
 
     fn next(&mut self) -> Option<Self::Item> {
@@ -237,7 +252,7 @@ impl<'a, V> Iterator for KeyMapRange<'a, V> {
     }
 }
 
-impl<V> DoubleEndedIterator for KeyMapRange<'_, V> {
+impl<V, B: BlockHandle<V>> DoubleEndedIterator for KeyMapRange<'_, V, B> {
     fn next_back(&mut self) -> Option<Self::Item> {
         self.end = self.map.find_previous_entry(self.end).filter(|&position| position >= self.start)?;
         Some(self.map.get_entry(self.end))
@@ -250,7 +265,7 @@ impl<V: PartialEq> PartialEq for KeyMap<V> {
     }
 }
 
-impl<V: fmt::Debug> fmt::Debug for KeyMap<V> {
+impl<V: fmt::Debug, B: BlockHandle<V>> fmt::Debug for KeyMap<V, B> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_map().entries(self.iter()).finish()
     }
@@ -275,7 +290,7 @@ mod tests {
         for seed in 0..40 {
             let mut rng = fastrand::Rng::with_seed(seed);
             let prefixes: Vec<_> = (0..rng.usize(1..5)).map(|_| vec![rng.u8(..2); rng.usize(..60)]).collect();
-            let mut map = KeyMap::default();
+            let mut map = KeyMap::<u32>::default();
             let mut model = BTreeMap::new();
             for step in 0..3_000 {
                 let [key, other_key] = [(); 2].map(|()| generate_key(&mut rng, &prefixes));

@@ -195,7 +195,7 @@ impl Storage {
         self.layers.list_spaces(SpaceId::ALL)
     }
 
-    /// Returns an unchanging view of `spaces`. The next write to each of them copies the index of its buffered writes.
+    /// Returns an unchanging view of `spaces`. The next write to each of them copies one pointer for about 50 buffered keys.
     pub fn create_snapshot(&self, spaces: Range<SpaceId>) -> StoreSnapshot {
         let layers = Layers {
             active: self.layers.active.clone_spaces(&spaces),
@@ -206,6 +206,6 @@ impl Storage {
             damaged_read_count: 0.into(),
             max_step_work: self.layers.max_step_work,
         };
-        StoreSnapshot { layers, spaces }
+        StoreSnapshot { layers, spaces, released_buffers: Arc::clone(&self.released_buffers) }
     }
 }

@@ -22,10 +22,11 @@ pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent, ScanPriority};
 use crate::cache::ItemCache;
 use crate::checkpoint::{CheckpointMetadata, CheckpointTask};
 use crate::log::{LogProgress, SegmentPool};
+use crate::snapshot::ReleasedBuffers;
 use crate::store::Layers;
 use crate::{
     CheckpointId, CheckpointJob, DiskUsage, Engine, EngineStatus, LogJob, LogSequence, StorageConfig, StorageError,
-    WriteBuffer, WriteLoad,
+    WriteLoad,
 };
 
 /// A batch buffer with a larger capacity is freed instead of reused.
@@ -97,8 +98,7 @@ pub struct Storage {
     deleted_bytes: u64,
     reserved_cache_bytes: u64,
     raft_log_bytes: u64,
-    /// A checkpointed buffer that the checkpoint worker has yet to free.
-    released_buffer: Option<WriteBuffer>,
+    released_buffers: ReleasedBuffers,
     checkpoint_worker: WorkerState,
     /// Prewrites log segments and frees buffers, also while a checkpoint is being written.
     maintenance_worker: WorkerState,
@@ -219,7 +219,7 @@ impl Storage {
     /// the maintenance of log segments and buffers.
     pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
         if self.is_available(self.maintenance_worker) {
-            let task = self.released_buffer.take().map(CheckpointTask::Release);
+            let task = self.released_buffers.lock().pop().map(CheckpointTask::Release);
             let take_removal = || {
                 self.is_store_removal_due.as_mut().is_some_and(mem::take).then_some(CheckpointTask::RemoveReplacedStore)
             };
@@ -253,7 +253,7 @@ impl Storage {
             EventKind::CheckpointWritten(result) => {
                 self.checkpoint_worker = self.classify_result(&result);
                 if let Some(checkpoint) = self.pending_checkpoint.take_if(|_| result.is_ok()) {
-                    self.released_buffer = Some(mem::take(&mut self.layers.frozen));
+                    self.released_buffers.lock().push(mem::take(&mut self.layers.frozen));
                     self.next_batch.checkpoint_id = checkpoint.id;
                     self.next_batch.first_needed_frame_number = checkpoint.position.frame_number;
                     self.is_batch_required = true;

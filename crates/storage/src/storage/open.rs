@@ -149,7 +149,7 @@ impl Storage {
             deleted_bytes: 0,
             reserved_cache_bytes: 0,
             raft_log_bytes: 0,
-            released_buffer: None,
+            released_buffers: Arc::default(),
             checkpoint_worker: WorkerState::default(),
             maintenance_worker: WorkerState::default(),
             is_checkpoint_awaited: false,

@@ -8,6 +8,7 @@ mod log_damage;
 mod prefetch;
 mod restart_marker;
 mod scan_steps;
+mod snapshots;
 
 use bytes::Bytes;
 use coppicedb_storage::memory::MemoryDisk;
