@@ -50,6 +50,8 @@ pub struct PartitionConfig {
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,
+    /// Prepares that update large items are refused while the commits of earlier ones have yet to log this much.
+    pub max_pending_update_bytes: usize,
     /// The queueing delay above which a very hot leader suspends the requests for its migrating leaves.
     pub suspension_queueing_delay: Duration,
     /// The size at which a change log drops its records, so that an unreachable archive stops no write.
@@ -69,6 +71,7 @@ impl Default for PartitionConfig {
             max_queue_length: 4_096,
             chunk_size_bytes: 256 << 10,
             max_handoff_bytes: 8 << 20,
+            max_pending_update_bytes: 32 << 20,
             suspension_queueing_delay: Duration::from_millis(10),
             max_change_log_bytes: 1 << 30,
         }

@@ -122,6 +122,7 @@ impl PartitionLeader {
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.request_recoveries(context);
+        self.intents.pending_updates.remove_old_attempts(context.now);
         if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.migrations.has_sealed_range() {
             self.intents.save_epoch_once(context);
             self.intents.get_clock().save(context.store, context.now);

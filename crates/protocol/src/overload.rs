@@ -33,6 +33,8 @@ pub enum Limit {
     NewTableWrites,
     /// The wait at an overloaded leader for the migrations that relieve it.
     MigrationWait,
+    /// The items that a group has yet to log for its prepared updates.
+    PendingUpdates,
 }
 
 impl Limit {
@@ -52,6 +54,7 @@ impl Limit {
             Self::RetryLookups => "retry_lookup_count",
             Self::NewTableWrites => "new_table_write_count",
             Self::MigrationWait => "migration_wait_ms",
+            Self::PendingUpdates => "pending_update_bytes",
         }
     }
 }

@@ -176,6 +176,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
         max_handoff_bytes: choose_magnitude(rng, 2e3..30e3) as usize,
+        max_pending_update_bytes: PartitionConfig::default().max_pending_update_bytes,
         suspension_queueing_delay: Duration::ZERO,
         max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
     }

@@ -235,6 +235,9 @@ async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<
     Ok(())
 }
 
+/// A logged item is in memory several times: in its entry, the write buffer and the queues to both followers.
+const PENDING_UPDATE_MEMORY_DIVISOR: u64 = 32;
+
 fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_bytes: u64) -> NodeConfig {
     let mut config = NodeConfig::new(addresses.advertise.clone());
     config.api_url = addresses.api_url.clone();
@@ -244,6 +247,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.is_gateway_only = options.gateway_only;
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     config.memory_bytes = memory_bytes;
+    config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
     config.settings = options.shared.build_cluster_settings();
     config.router.is_gossip_frozen = options.shared.freeze_routes;
     if options.shared.fail_fast_conflicts {

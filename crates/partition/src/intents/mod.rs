@@ -6,6 +6,7 @@ pub(crate) mod clock;
 mod loader;
 mod locks;
 pub(crate) mod log;
+mod pending_updates;
 mod record;
 mod unlocks;
 
@@ -21,6 +22,7 @@ use coppicedb_protocol::{
     AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
 };
 use log::{Event, IntentLog, Pin, Slot};
+use pending_updates::PendingUpdates;
 use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -69,6 +71,10 @@ impl IntentTable {
         self.0.get(&attempt)?.iter().map(|intent| &intent.record).find(|record| record.key == *key)
     }
 
+    fn has_action(&self, attempt: AttemptId) -> bool {
+        self.0.get(&attempt).into_iter().flatten().any(|intent| matches!(intent.record.state, IntentState::Action(_)))
+    }
+
     fn find_intent(&mut self, attempt: AttemptId, key: &Key) -> Option<&mut Intent> {
         self.0.get_mut(&attempt)?.iter_mut().find(|intent| intent.record.key == *key)
     }
@@ -111,6 +117,7 @@ pub(crate) struct Intents {
     has_saved_epoch: bool,
     pub(crate) locks: ItemLocks,
     pub(crate) unlocks: UnlockIndexes,
+    pub(crate) pending_updates: PendingUpdates,
 }
 
 impl Intents {
@@ -306,6 +313,9 @@ impl Intents {
     /// The only way to end a lock. The caller has just logged the event that ends the intent.
     fn unlock_item(&mut self, store: &dyn GroupStore, attempt: AttemptId, key: &Key) -> Option<Item> {
         self.unlocks.record_unlock(store, key);
+        if self.pending_updates.contains_attempt(attempt) && !self.table.has_action(attempt) {
+            self.pending_updates.remove_attempt(attempt);
+        }
         self.locks.unlock_item(attempt, key)
     }
 

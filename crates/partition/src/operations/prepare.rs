@@ -11,12 +11,17 @@ use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteAction, WriteKind};
 use coppicedb_protocol::{
-    AttemptId, Barrier, FENCING_TRY_NUMBER, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
-    LeaderOutput, LedgerWrite, Prepare, RequestId, Timestamp, Vote, limit_returned_items,
+    AttemptId, Barrier, FENCING_TRY_NUMBER, GroupError, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys,
+    LeaderContext, LeaderOutput, LedgerWrite, Limit, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
+    limit_returned_items,
 };
 use smallvec::SmallVec;
 
 const CONFLICT: (GroupResponse, Barrier) = (GroupResponse::Vote(Vote::Conflict), Barrier::commit_through(0));
+
+fn is_update(write: &ItemWrite) -> bool {
+    matches!(write.action.kind, WriteKind::Update(_))
+}
 
 impl PartitionLeader {
     pub(super) fn try_prepare(
@@ -53,6 +58,7 @@ impl PartitionLeader {
         if !blocking_keys.is_empty() {
             return block_on(blocking_keys);
         }
+        self.check_estimated_updates(prepare).map_err(BlockReason::Refusal)?;
         let current_items: SmallVec<[_; 4]> =
             prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
         let rejections = self.evaluate_prepare(context.now, &prepare.writes, &current_items, saved_results)?;
@@ -64,6 +70,9 @@ impl PartitionLeader {
         let read_locked_keys: Keys = prepare.iterate_keys().filter(is_read_locked).cloned().collect();
         if !read_locked_keys.is_empty() {
             return block_on(read_locked_keys);
+        }
+        if !is_rejected {
+            self.admit_updates(context.now, prepare, &current_items).map_err(BlockReason::Refusal)?;
         }
 
         for key in prepare.iterate_keys() {
@@ -82,6 +91,38 @@ impl PartitionLeader {
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };
         Ok((GroupResponse::Vote(vote), get_durable_barrier(context)))
+    }
+
+    /// Refuses instead of waiting, since the attempts that must end first can wait for this one in another group.
+    fn check_update_limit(&self, measure_bytes: impl FnOnce() -> usize) -> Result<(), GroupError> {
+        let max_bytes = self.config.max_pending_update_bytes;
+        let Some(used_bytes) = self.intents.pending_updates.find_excess(max_bytes, measure_bytes) else {
+            return Ok(());
+        };
+        let overload = Overload::new(Limit::PendingUpdates, Some(self.group_id), used_bytes as u64, max_bytes as u64);
+        Err(GroupError::Overloaded(overload))
+    }
+
+    /// Judges `prepare` by the mean item sizes of its leaves. Reading its items would cost as much as a commit.
+    pub(super) fn check_estimated_updates(&self, prepare: &Prepare) -> Result<(), GroupError> {
+        self.check_update_limit(|| {
+            let updates = prepare.writes.iter().filter(|write| is_update(write));
+            let usages = updates.filter_map(|write| Some(self.tree.leaves.get(&write.key)?.1.record.shape.usage));
+            usages.map(|usage| (usage.get_size_bytes() / usage.item_count.max(1) as u64) as usize).sum()
+        })
+    }
+
+    fn admit_updates(
+        &mut self,
+        now: MonotonicTime,
+        prepare: &Prepare,
+        current_items: &[Option<Item>],
+    ) -> Result<(), GroupError> {
+        let updates = prepare.writes.iter().zip(current_items).filter(|(write, _)| is_update(write));
+        let size_bytes = updates.flat_map(|(_, item)| item).map(|item| item.as_bytes().len()).sum();
+        self.check_update_limit(|| size_bytes)?;
+        self.intents.pending_updates.add_prepare(prepare.attempt, size_bytes, now);
+        Ok(())
     }
 
     fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, request_id: RequestId, prepare: &Prepare) -> Keys {

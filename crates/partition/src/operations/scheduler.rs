@@ -20,6 +20,11 @@ impl PartitionLeader {
         request_id: RequestId,
         mut operation: Operation,
     ) {
+        if let GroupRequest::Prepare(prepare) = &operation.request
+            && let Err(error) = self.check_estimated_updates(prepare)
+        {
+            return context.reply_now(request_id, Err(error));
+        }
         let is_prefetching = match &operation.request {
             GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, request_id),
             request => prefetch_items(context.store, request, request_id),

@@ -1,0 +1,59 @@
+//! The items that prepared updates will log are bounded, although their prepares are small.
+
+use crate::harness::*;
+use coppicedb_model::{Item, Key, WriteKind};
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+const ITEM_BYTES: usize = 100_000;
+
+/// Returns a cluster with three large items, of which two reach its limit, and their keys.
+fn create_large_items() -> (Cluster, [Key; 3]) {
+    let config = PartitionConfig { max_pending_update_bytes: 2 * ITEM_BYTES, ..Default::default() };
+    let mut cluster = Cluster::with_config(config);
+    let item = Item::from_json(&format!(r#"{{"gold":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(ITEM_BYTES)));
+    let keys = [0, 1, 2].map(|sort_key| create_key("player", sort_key));
+    for key in &keys {
+        let mut write = create_put(key, 0);
+        write.action.kind = WriteKind::Put(item.clone().unwrap());
+        cluster.write_item(write);
+    }
+    (cluster, keys)
+}
+
+#[track_caller]
+fn assert_refused(cluster: &mut Cluster, key: &Key) {
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_add(key, 1));
+    let reply = cluster.take_reply(request_id);
+    let Some(Err(GroupError::Overloaded(overload))) = reply else { panic!("reply={reply:?}") };
+    assert_eq!(overload.limit, Limit::PendingUpdates);
+}
+
+#[test]
+fn test_update_of_a_large_item_is_refused_until_an_earlier_one_ends() {
+    for end_attempt in [Cluster::commit_key, Cluster::release_key] {
+        let (mut cluster, keys) = create_large_items();
+        let attempt = cluster.prepare_write(create_add(&keys[0], 1));
+        cluster.prepare_write(create_add(&keys[1], 1));
+        assert_refused(&mut cluster, &keys[2]);
+        // The mean item of the leaf becomes small, so only the exact size can refuse an update.
+        (0..50).for_each(|sort_key| cluster.write_item(create_put(&create_key("other", sort_key), 0)));
+        cluster.prepare_write(create_add(&create_key("other", 0), 1));
+        assert_refused(&mut cluster, &keys[2]);
+
+        end_attempt(&mut cluster, attempt, &keys[0]);
+        cluster.prepare_write(create_add(&keys[2], 1));
+        assert_refused(&mut cluster, &keys[0]);
+    }
+}
+
+#[test]
+fn test_undecidable_updates_do_not_keep_the_limit() {
+    let (mut cluster, keys) = create_large_items();
+    keys[..2].iter().for_each(|key| _ = cluster.prepare_write(create_add(key, 1)));
+    assert_refused(&mut cluster, &keys[2]);
+    cluster.advance_time(Duration::from_millis(5_200));
+    cluster.prepare_write(create_add(&keys[2], 1));
+}
