@@ -3,7 +3,7 @@
 use crate::{Archive, BackupError, Result};
 use bytes::Bytes;
 use coppicedb_model::KeyRange;
-use coppicedb_protocol::decode;
+use coppicedb_protocol::{ChangeRecord, decode, take_stored};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,6 +76,20 @@ pub(crate) async fn read_blocks(archive: &impl Archive, blocks: &[Block]) -> Res
         .buffered(REQUEST_CONCURRENCY)
         .try_concat()
         .await
+}
+
+pub(crate) fn sum_block_bytes<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> u64 {
+    blocks.into_iter().map(|block| block.size_bytes).sum()
+}
+
+/// Returns each change record of `content` with its encoding, which takes several times less memory.
+pub(crate) fn iterate_records(content: &Bytes) -> impl Iterator<Item = (ChangeRecord, Bytes)> {
+    let mut unread = &content[..];
+    std::iter::from_fn(move || {
+        let start = unread;
+        let record = (!unread.is_empty()).then(|| take_stored(&mut unread))?;
+        Some((record, content.slice_ref(&start[..start.len() - unread.len()])))
+    })
 }
 
 /// Deletes the objects below `directory` whose name is selected.

@@ -214,17 +214,22 @@ pub(crate) struct ImportFileTask {
     pub file: DataFile,
     pub table_id: TableId,
     pub key_schema: KeySchema,
+    /// The size of the compressed input, and of the text, that is held at once.
+    pub step_bytes: usize,
 }
 
 impl ImportFileTask {
+    pub fn measure_input(&self) -> u64 {
+        2 * self.step_bytes as u64
+    }
+
     pub async fn import_file(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
-        let Self { object: ObjectInfo { name, size_bytes }, file, table_id, key_schema } = self;
+        let Self { object: ObjectInfo { name, size_bytes }, file, table_id, key_schema, step_bytes } = self;
         let gzip = MultiGzDecoder::new(Vec::new());
         let digest = Md5::new();
         let input = Bytes::new();
         let mut decoder =
             FileDecoder { table_id, key_schema, gzip, digest, input, is_last_input: false, item_count: 0 };
-        let step_bytes = host.get_config().object_bytes;
         for offset in (0..size_bytes).step_by(step_bytes) {
             let end = size_bytes.min(offset + step_bytes as u64);
             decoder.input = archive.get_object(&name, Some(offset..end)).await?;

@@ -103,7 +103,7 @@ impl BackupConfig {
         4 * self.object_bytes as u64
     }
 
-    /// Returns the size of one request to a group, and of the unit in which a sorted run is read.
+    /// Returns the size of one request to a group.
     pub(crate) fn get_chunk_bytes(self) -> usize {
         self.object_bytes / 16
     }

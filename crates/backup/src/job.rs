@@ -14,6 +14,7 @@ use crate::manifest::Manifest;
 use crate::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::state::StoredState;
 use crate::task::{Task, run_tasks};
+use crate::task_memory::fetch_task_bytes;
 use crate::unlogged_tables::fetch_unlogged_table_ids;
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::TableId;
@@ -164,8 +165,9 @@ async fn import_table(
     let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
     let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
     spread_table(host, table_id, part_count).await;
+    let step_bytes = (fetch_task_bytes(host).await? as usize).min(host.get_config().object_bytes);
     let create_task = |(object, file)| {
-        Task::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone() })
+        Task::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone(), step_bytes })
     };
     let tasks = files.into_iter().map(create_task).collect();
     progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)

@@ -33,6 +33,7 @@ mod sorting;
 mod state;
 mod table_times;
 mod task;
+mod task_memory;
 mod tokens;
 mod unix_time;
 mod unlogged_tables;

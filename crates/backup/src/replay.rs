@@ -5,20 +5,23 @@
 //! their commit timestamp is not above the point's. A change that follows a skipped one held the item together with it,
 //! so the two commute.
 
-use crate::block::{Block, RangeBlock, divide_into_batches, read_blocks};
+use crate::block::{Block, RangeBlock, divide_into_batches, iterate_records, read_blocks, sum_block_bytes};
 use crate::dynamodb_format::{DataFile, write_data_file};
 use crate::job::Progress;
 use crate::loading::load_items;
 use crate::manifest::{Point, read_manifest_chain};
 use crate::parts::{assign_blocks, divide_ranges};
-use crate::sorting::{LogBlock, LogSort, SortTask, is_superseding};
+use crate::sorting::{BLOCKS_PER_TASK, LogBlock, LogSort, SortTask, is_superseding};
 use crate::task::Task;
+use crate::task_memory::fetch_task_bytes;
 use crate::{Archive, BackupError, Host, Location, Result};
 use bytes::Bytes;
 use coppicedb_model::{Change, Item, Key, KeyRange, TableId, WriteKind};
-use coppicedb_protocol::{BasePage, ChangeRecord, Timestamp, iterate_stored};
+use coppicedb_protocol::{BasePage, ChangeRecord, Timestamp, decode_stored, iterate_stored};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+const MAX_HELD_STEP_COUNT: u64 = 3;
 
 /// Where the items of an archived table go.
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub(crate) struct MergeTask {
     timestamp: Timestamp,
     base_files: Vec<RangeBlock>,
     log_blocks: Vec<LogBlock>,
+    /// The size of the log that is read at once.
+    step_bytes: u64,
     sink: Sink,
 }
 
@@ -68,8 +73,8 @@ struct Replay {
     timestamp: Timestamp,
     page_sequences: BTreeMap<Key, Timestamp>,
     items: BTreeMap<Key, ReplayedItem>,
-    /// The records that an unread one may precede.
-    waiting_records: Vec<ChangeRecord>,
+    /// The sequences and the encodings of the records that an unread one may precede.
+    waiting_records: Vec<(Timestamp, Bytes)>,
 }
 
 impl Replay {
@@ -87,15 +92,16 @@ impl Replay {
 
     /// Reads `log`, and applies the changes below `unread_sequence`, the lowest sequence of the remaining blocks.
     fn apply_log(mut self, log: &[Bytes], unread_sequence: Timestamp) -> Self {
-        for record in log.iter().flat_map(|block| iterate_stored::<ChangeRecord>(block)) {
+        for (record, encoding) in log.iter().flat_map(iterate_records) {
             let page = self.page_sequences.range::<Key, _>(..=&record.key).next_back();
             if self.range.contains(&record.key) && page.is_none_or(|(_, sequence)| record.sequence > *sequence) {
-                self.waiting_records.push(record);
+                self.waiting_records.push((record.sequence, encoding));
             }
         }
-        self.waiting_records.sort_unstable_by_key(|record| record.sequence);
-        let ready_count = self.waiting_records.partition_point(|record| record.sequence < unread_sequence);
-        for record in self.waiting_records.drain(..ready_count) {
+        self.waiting_records.sort_unstable_by_key(|(sequence, _)| *sequence);
+        let ready_count = self.waiting_records.partition_point(|(sequence, _)| *sequence < unread_sequence);
+        for (_, encoding) in self.waiting_records.drain(..ready_count) {
+            let record: ChangeRecord = decode_stored(&encoding);
             let item =
                 self.items.entry(record.key.clone()).or_insert(ReplayedItem { item: Ok(None), has_skipped: false });
             item.apply_change(&record, self.timestamp);
@@ -132,12 +138,19 @@ impl MergeTask {
         TableId::from_key(&self.range.start)
     }
 
+    /// Returns the size of the blocks that it holds at once. Only those of one key exceed a few steps.
+    pub fn measure_input(&self) -> u64 {
+        let log_bytes = sum_block_bytes(self.log_blocks.iter().map(|block| &block.content.block));
+        sum_block_bytes(self.base_files.iter().map(|file| &file.block))
+            + log_bytes.min(MAX_HELD_STEP_COUNT * self.step_bytes)
+    }
+
     /// Returns the file, if the sink is an export.
     pub async fn merge_range(self, host: &impl Host, archive: &impl Archive) -> Result<Option<DataFile>> {
-        let Self { range, timestamp, base_files, log_blocks, sink } = self;
+        let Self { range, timestamp, base_files, log_blocks, step_bytes, sink } = self;
         let files = read_blocks(archive, &base_files.into_iter().map(|file| file.block).collect::<Vec<_>>()).await?;
         let mut replay = host.run_blocking(move || Replay::new(range, timestamp, &files)).await;
-        for (blocks, unread_sequence) in plan_steps(log_blocks, host.get_config().get_task_bytes()) {
+        for (blocks, unread_sequence) in plan_steps(log_blocks, step_bytes) {
             let log = read_blocks(archive, &blocks).await?;
             replay = host.run_blocking(move || replay.apply_log(&log, unread_sequence)).await;
         }
@@ -173,7 +186,7 @@ impl ArchivedPoint {
         sinks: &BTreeMap<TableId, Sink>,
         progress: &Progress,
     ) -> Result<Vec<MergeTask>> {
-        let task_bytes = host.get_config().get_task_bytes();
+        let task_bytes = fetch_task_bytes(host).await?;
         let archive = host.open_archive(&self.source)?;
         let (base, segments) =
             read_manifest_chain(host, &archive, &self.manifest_name, |_| Timestamp::default()).await?;
@@ -183,7 +196,11 @@ impl ArchivedPoint {
             let tasks = tasks.into_iter().map(Task::Sort).collect();
             progress.run_phase(host, "sorting the changes", &self.source, tasks).await
         };
-        let sort = LogSort { timestamp, output_directory: self.temporary_directory.clone() };
+        let sort = LogSort {
+            timestamp,
+            output_directory: self.temporary_directory.clone(),
+            block_bytes: task_bytes / BLOCKS_PER_TASK,
+        };
         let log_blocks = sort.sort_segments(segments, &base_files, task_bytes, run_sorts).await?;
 
         let table_ranges: Vec<_> = sinks.keys().map(|table_id| table_id.get_range()).collect();
@@ -191,7 +208,7 @@ impl ArchivedPoint {
         let inputs = assign_blocks(&ranges, &base_files).into_iter().zip(assign_blocks(&ranges, &log_blocks));
         let create_merge = |(range, (base_files, log_blocks)): (KeyRange, _)| {
             let sink = sinks[&TableId::from_key(&range.start)].clone();
-            MergeTask { range, timestamp, base_files, log_blocks, sink }
+            MergeTask { range, timestamp, base_files, log_blocks, step_bytes: task_bytes, sink }
         };
         Ok(ranges.into_iter().zip(inputs).map(create_merge).collect())
     }

@@ -3,17 +3,19 @@
 //! A task that reads a key range reads at least one block of each run. Runs are therefore merged until those reads cost
 //! less than another pass, which keeps the total work and each task's memory from growing with the number of runs.
 
-use crate::block::{Block, RangeBlock, divide_into_batches, read_blocks};
+use crate::block::{Block, RangeBlock, divide_into_batches, iterate_records, read_blocks, sum_block_bytes};
 use crate::parts::{assign_blocks, divide_ranges};
 use crate::{Archive, Host, Result};
 use bytes::Bytes;
-use coppicedb_model::{KeyRange, TableId, WriteKind, get_next_key};
-use coppicedb_protocol::{ChangeRecord, Timestamp, encode_into, get_encoded_bytes, iterate_stored};
+use coppicedb_model::{Key, KeyRange, TableId, WriteKind, get_next_key};
+use coppicedb_protocol::{ChangeRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 
 /// The number of runs that one pass merges into one.
 const FAN_IN: usize = 32;
+/// A task of a pass reads about half of its size twice, once for each neighbouring range.
+pub(crate) const BLOCKS_PER_TASK: u64 = 2 * FAN_IN as u64;
 /// A pass reads and writes each block once.
 const PASS_COST_PER_BLOCK: usize = 2;
 
@@ -51,6 +53,16 @@ pub(crate) struct LogSort {
     /// The timestamp that is restored.
     pub timestamp: Timestamp,
     pub output_directory: String,
+    /// The unit in which a sorted run is read.
+    pub block_bytes: u64,
+}
+
+/// What a sort needs of a change record.
+struct IndexedRecord {
+    key: Key,
+    sequence: Timestamp,
+    is_superseding: bool,
+    encoding: Bytes,
 }
 
 /// Returns whether `record` makes the earlier changes of its key irrelevant to a restore of `timestamp`.
@@ -60,16 +72,20 @@ pub(crate) fn is_superseding(record: &ChangeRecord, timestamp: Timestamp) -> boo
 
 impl SortTask {
     /// Returns the content of the object `name`, and its blocks.
-    fn sort_records(&self, contents: &[Bytes], name: &str, block_bytes: usize) -> (Vec<u8>, Vec<LogBlock>) {
-        let records = contents.iter().flat_map(|content| iterate_stored::<ChangeRecord>(content));
-        let mut records: Vec<_> = records.filter(|record| self.range.contains(&record.key)).collect();
+    fn sort_records(&self, contents: &[Bytes], name: &str) -> (Vec<u8>, Vec<LogBlock>) {
+        let records = contents.iter().flat_map(iterate_records).filter(|(record, _)| self.range.contains(&record.key));
+        let index_record = |(record, encoding): (ChangeRecord, Bytes)| {
+            let is_superseding = is_superseding(&record, self.sort.timestamp);
+            IndexedRecord { key: record.key, sequence: record.sequence, is_superseding, encoding }
+        };
+        let mut records: Vec<_> = records.map(index_record).collect();
         records.sort_unstable_by(|left, right| left.key.cmp(&right.key).then(right.sequence.cmp(&left.sequence)));
-        records.dedup_by(|earlier, later| earlier.key == later.key && is_superseding(later, self.sort.timestamp));
-        let mut content = Vec::new();
+        records.dedup_by(|earlier, later| earlier.key == later.key && later.is_superseding);
+        let mut content = Vec::with_capacity(records.iter().map(|record| record.encoding.len()).sum());
         let mut blocks = Vec::new();
-        for batch in divide_into_batches(records, block_bytes as u64, |record| get_encoded_bytes(record) as u64) {
+        for batch in divide_into_batches(&records, self.sort.block_bytes, |record| record.encoding.len() as u64) {
             let offset = content.len();
-            batch.iter().for_each(|record| encode_into(record, &mut content));
+            batch.iter().for_each(|record| content.extend_from_slice(&record.encoding));
             let range = KeyRange { start: batch[0].key.clone(), end: get_next_key(&batch[batch.len() - 1].key) };
             let first_sequence = batch.iter().map(|record| record.sequence).fold(Timestamp(u64::MAX), Ord::min);
             let block = Block::new(name, offset, &content[offset..]);
@@ -78,13 +94,15 @@ impl SortTask {
         (content, blocks)
     }
 
+    pub fn measure_input(&self) -> u64 {
+        sum_block_bytes(&self.blocks)
+    }
+
     pub async fn sort_blocks(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<LogBlock>> {
         let contents = read_blocks(archive, &self.blocks).await?;
         let name = format!("{}/{:016x}", self.sort.output_directory, host.generate_id());
         let object_name = name.clone();
-        let block_bytes = host.get_config().get_chunk_bytes();
-        let (content, blocks) =
-            host.run_blocking(move || self.sort_records(&contents, &object_name, block_bytes)).await;
+        let (content, blocks) = host.run_blocking(move || self.sort_records(&contents, &object_name)).await;
         archive.put_object(&name, content.into()).await?;
         Ok(blocks)
     }
@@ -133,7 +151,7 @@ impl LogSort {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coppicedb_model::Key;
+    use coppicedb_protocol::iterate_stored;
     use futures_util::FutureExt;
     use std::cell::{Cell, RefCell};
     use std::collections::BTreeMap;
@@ -142,7 +160,7 @@ mod tests {
     const TASK_BYTES: u64 = 64 * BLOCK_BYTES as u64;
 
     /// Sorts deletions of `keys`, whose indexes are their timestamps. Returns the timestamps that remain, and the ratio
-    /// of the bytes that the sort and its readers read to those of the log.
+    /// of the bytes that the sort and its readers read to those of the log. It checks the size of each task.
     fn sort_deletions(keys: impl Iterator<Item = u32>, timestamp: Timestamp) -> (Vec<u64>, u64) {
         let objects = RefCell::new(BTreeMap::new());
         let create_name = || objects.borrow().len().to_string();
@@ -162,13 +180,14 @@ mod tests {
             block.extract_content(&objects.borrow()[&block.object_name], 0).unwrap()
         };
         let run_task = |task: SortTask| {
+            assert!(task.measure_input() <= 4 * TASK_BYTES, "input_bytes={}", task.measure_input());
             let contents: Vec<_> = task.blocks.iter().map(read_block).collect();
             let name = create_name();
-            let (content, blocks) = task.sort_records(&contents, &name, BLOCK_BYTES);
+            let (content, blocks) = task.sort_records(&contents, &name);
             objects.borrow_mut().insert(name, content.into());
             blocks
         };
-        let sort = LogSort { timestamp, output_directory: String::new() };
+        let sort = LogSort { timestamp, output_directory: String::new(), block_bytes: BLOCK_BYTES as u64 };
         let run_tasks = async |tasks: Vec<_>| Ok(tasks.into_iter().map(run_task).collect());
         let blocks = sort.sort_segments(segments, &[], TASK_BYTES, run_tasks).now_or_never().unwrap().unwrap();
 
@@ -191,6 +210,13 @@ mod tests {
         let (timestamps, read_amplification) = sort_deletions(keys, Timestamp(u64::MAX));
         assert!(timestamps.into_iter().eq(0..RECORD_COUNT.into()));
         assert!(read_amplification <= 4, "read_amplification={read_amplification}");
+    }
+
+    #[test]
+    fn test_changes_of_a_hot_key_enlarge_no_task() {
+        const RECORD_COUNT: u32 = 300_000;
+        let keys = (0..RECORD_COUNT).map(|index| if index % 2 == 0 { 1 << 31 } else { (index / 2).reverse_bits() });
+        assert_eq!(sort_deletions(keys, Timestamp(0)).0.len(), RECORD_COUNT as usize);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use crate::dynamodb_format::ImportFileTask;
 use crate::identities::NodeIdentity;
 use crate::replay::MergeTask;
 use crate::sorting::SortTask;
+use crate::task_memory::TaskMemory;
 use crate::tokens::{RestoreTokensTask, ScanTokensTask};
 use crate::{BackupError, Host, Location, Result, base::ScanTask, segment::UploadTask};
 use bytes::Bytes;
@@ -40,17 +41,25 @@ pub(crate) enum Task {
     ReadIdentity,
 }
 
-async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
+async fn execute_task(host: &impl Host, memory: &TaskMemory, payload: &[u8]) -> Result<Bytes> {
     let (location, task): (Location, Task) = decode(payload).map_err(|_| create_response_error())?;
     let archive = &host.open_archive(&location)?;
     Ok(match task {
         Task::Upload(task) => encode(&task.upload_segments(host, archive).await?),
         Task::Scan(task) => encode(&task.scan_range(host, archive).await?),
         Task::ScanTokens(task) => encode(&task.scan_tokens(host, archive).await?),
-        Task::RestoreTokens(task) => encode(&task.restore_tokens(host, archive).await?),
-        Task::Sort(task) => encode(&task.sort_blocks(host, archive).await?),
-        Task::Merge(task) => encode(&task.merge_range(host, archive).await?),
-        Task::ImportFile(task) => encode(&task.import_file(host, archive).await?),
+        Task::RestoreTokens(task) => {
+            encode(&memory.run_within_budget(host, task.measure_input(), task.restore_tokens(host, archive)).await?)
+        }
+        Task::Sort(task) => {
+            encode(&memory.run_within_budget(host, task.measure_input(), task.sort_blocks(host, archive)).await?)
+        }
+        Task::Merge(task) => {
+            encode(&memory.run_within_budget(host, task.measure_input(), task.merge_range(host, archive)).await?)
+        }
+        Task::ImportFile(task) => {
+            encode(&memory.run_within_budget(host, task.measure_input(), task.import_file(host, archive)).await?)
+        }
         Task::Probe(object_name) => encode(&crate::Archive::get_object(archive, &object_name, None).await.map(drop)?),
         Task::ReadIdentity => encode(&NodeIdentity::from_host(host)),
     })
@@ -59,11 +68,12 @@ async fn execute_task(host: &impl Host, payload: &[u8]) -> Result<Bytes> {
 /// Executes the tasks that reach this node, for ever.
 pub(crate) async fn run_workers(host: &impl Host) {
     let execute = |request| host.execute_request(ClientRequest::Job(Box::new(request)));
+    let memory = TaskMemory::default();
     let run_worker = async |_| {
         loop {
             if let Ok(ClientResponse::Job(JobResponse::Task { task_id, payload })) = execute(JobRequest::TakeTask).await
             {
-                let result = encode(&execute_task(host, &payload).await);
+                let result = encode(&execute_task(host, &memory, &payload).await);
                 execute(JobRequest::FinishTask { task_id, result }).await.ok();
             } else {
                 host.sleep(WORKER_RETRY_INTERVAL).await;

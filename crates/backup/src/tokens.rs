@@ -5,12 +5,13 @@
 //! is another such record. The tokens from before a base are in further segments of the manifest that adopts it. A
 //! record's sequence is the hybrid time from which its remaining lifetime counts.
 
-use crate::block::{Block, divide_into_batches, read_blocks};
+use crate::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
 use crate::cluster::{call_archive, create_response_error, read_timestamp};
 use crate::job::Progress;
 use crate::manifest::{ObjectNames, Point, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::Task;
+use crate::task_memory::fetch_task_bytes;
 use crate::{Archive, BackupError, Host, Result};
 use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
@@ -129,6 +130,10 @@ pub(crate) struct RestoreTokensTask {
 }
 
 impl RestoreTokensTask {
+    pub fn measure_input(&self) -> u64 {
+        sum_block_bytes(&self.segments)
+    }
+
     pub async fn restore_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
         let Self { segments, timestamp, ages } = self;
         let contents = read_blocks(archive, &segments).await?;
@@ -156,7 +161,7 @@ impl ArchivedPoint {
         let (_, segments) =
             read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence)
                 .await?;
-        let batches = divide_into_batches(segments, host.get_config().get_task_bytes(), |segment| segment.size_bytes);
+        let batches = divide_into_batches(segments, fetch_task_bytes(host).await?, |segment| segment.size_bytes);
         let tasks = batches
             .into_iter()
             .map(|segments| Task::RestoreTokens(RestoreTokensTask { segments, timestamp, ages: ages.clone() }));

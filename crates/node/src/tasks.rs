@@ -71,6 +71,12 @@ impl Node {
                 }
                 self.respond_to_job(token, JobResponse::Done);
             }
+            JobRequest::ReserveMemory(size_bytes) => {
+                let storage = self.host.get_storage_mut();
+                size_bytes.inspect(|&size_bytes| storage.set_task_bytes(size_bytes));
+                let limit_bytes = storage.get_reservable_cache_bytes();
+                self.respond_to_job(token, JobResponse::Memory { limit_bytes });
+            }
             JobRequest::ReadClock => self.respond_to_job(token, JobResponse::Clock(self.clock.get_latest())),
         }
     }

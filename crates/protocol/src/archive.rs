@@ -214,6 +214,9 @@ pub enum JobRequest {
     FinishTask { task_id: u64, result: Bytes },
     /// Answered by `Clock`.
     ReadClock,
+    /// Takes this many bytes from the item cache for the running tasks, in place of the earlier amount. `None` changes
+    /// nothing. Answered by `Memory`.
+    ReserveMemory(Option<u64>),
 }
 
 /// The answer to a [`JobRequest`].
@@ -221,7 +224,14 @@ pub enum JobRequest {
 #[allow(missing_docs)]
 pub enum JobResponse {
     Call(GroupResult),
-    Task { task_id: u64, payload: Bytes },
+    Task {
+        task_id: u64,
+        payload: Bytes,
+    },
     Done,
     Clock(Timestamp),
+    /// The most that the item cache can give.
+    Memory {
+        limit_bytes: u64,
+    },
 }

@@ -203,7 +203,11 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("degraded", metrics.degradation.is_some().into(), "1 while this node is far slower than its peers."),
         ("degradations_total", metrics.degradation_count, "Times that this node became degraded."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
-        ("retry_index_bytes", storage.reserved_cache_bytes, "Memory of the indexes of retry records and tokens."),
+        (
+            "retry_index_bytes",
+            storage.reserved_cache_bytes - storage.task_bytes,
+            "Memory of the indexes of retry records and tokens.",
+        ),
         ("cached_routes", metrics.route_count as u64, "Ranges in the route cache."),
         ("calls_in_flight", metrics.call_count as u64, "Requests to groups that await a reply or a retry."),
         ("peer_sent_messages_total", peers.sent_message_count, "Messages in the frames for other nodes."),

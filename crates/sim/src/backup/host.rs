@@ -27,6 +27,8 @@ pub(super) struct MemoryArchive {
     simulation: Simulation,
     pub objects: Rc<RefCell<BTreeMap<String, Bytes>>>,
     pub interceptor: Rc<RefCell<Option<Interceptor>>>,
+    /// The largest range that one request has read of a sorted run.
+    pub max_run_read_bytes: Rc<Cell<u64>>,
 }
 
 impl MemoryArchive {
@@ -54,6 +56,9 @@ impl Archive for MemoryArchive {
 
     async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         self.send_request("GET", name).await?;
+        if let Some(range) = range.as_ref().filter(|_| name.starts_with("temporary")) {
+            self.max_run_read_bytes.update(|max_bytes| max_bytes.max(range.end - range.start));
+        }
         let content = self.objects.borrow().get(name).cloned();
         let content = content.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?;
         Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
@@ -100,8 +105,12 @@ pub(super) struct SimulatedHost {
 impl SimulatedHost {
     /// Returns a template without a node.
     pub fn new(simulation: &Simulation, config: BackupConfig) -> Self {
-        let archive =
-            MemoryArchive { simulation: simulation.clone(), objects: Rc::default(), interceptor: Rc::default() };
+        let archive = MemoryArchive {
+            simulation: simulation.clone(),
+            objects: Rc::default(),
+            interceptor: Rc::default(),
+            max_run_read_bytes: Rc::default(),
+        };
         Self {
             archive,
             config,

@@ -70,6 +70,8 @@ pub struct StorageStatistics {
     pub cache_bytes: u64,
     /// The part of the item cache's capacity that the node uses otherwise.
     pub reserved_cache_bytes: u64,
+    /// The part of `reserved_cache_bytes` that the tasks of a job have.
+    pub task_bytes: u64,
     /// Memory of the active and frozen write buffers.
     pub write_buffer_bytes: u64,
     /// Disk space of the log and the engine.
@@ -124,7 +126,8 @@ impl Storage {
             log_sync_microseconds: self.pool.file_system.get_busy_microseconds(),
             background: self.engine_status.background,
             cache_bytes: self.cache.get_size_bytes() as u64,
-            reserved_cache_bytes: self.reserved_cache_bytes,
+            reserved_cache_bytes: self.reserved_cache_bytes + self.task_bytes,
+            task_bytes: self.task_bytes,
             write_buffer_bytes: self.measure_write_buffers(),
             used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
             free_disk_bytes: self.disk_usage.free_bytes,
@@ -143,6 +146,17 @@ impl Storage {
         self.raft_log_bytes = size_bytes;
     }
 
+    /// Like [`Self::set_reserved_cache_bytes`], for the tasks of a job, and at once.
+    pub fn set_task_bytes(&mut self, size_bytes: u64) {
+        self.task_bytes = size_bytes;
+        self.resize_cache();
+    }
+
+    /// Returns by how much the item cache can shrink at most.
+    pub fn get_reservable_cache_bytes(&self) -> u64 {
+        self.config.cache_bytes - self.config.cache_bytes / MIN_CACHE_DIVISOR
+    }
+
     pub(super) fn refresh_status(&mut self) {
         let usage = self.pool.file_system.get_usage();
         let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
@@ -151,10 +165,15 @@ impl Storage {
             Ok(status) => self.engine_status = status,
             Err(error) => _ = self.layers.failure.get_or_init(|| error),
         }
+        self.resize_cache();
+    }
+
+    fn resize_cache(&mut self) {
         let usual_buffer_bytes = compute_usual_buffer_bytes(self.config.write_buffer_bytes);
         let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
         let engine_bytes = self.engine_status.memory_bytes + self.layers.copies.sum_bytes() as u64;
-        let taken_bytes = excess_buffer_bytes + engine_bytes + self.reserved_cache_bytes + self.raft_log_bytes;
+        let taken_bytes =
+            excess_buffer_bytes + engine_bytes + self.reserved_cache_bytes + self.raft_log_bytes + self.task_bytes;
         let min_cache_bytes = self.config.cache_bytes / MIN_CACHE_DIVISOR;
         self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes).max(min_cache_bytes) as usize);
     }

@@ -97,6 +97,7 @@ pub struct Storage {
     /// Disk space of the ranges that were deleted since the last checkpoint began.
     deleted_bytes: u64,
     reserved_cache_bytes: u64,
+    task_bytes: u64,
     raft_log_bytes: u64,
     released_buffers: ReleasedBuffers,
     checkpoint_worker: WorkerState,

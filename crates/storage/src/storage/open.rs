@@ -148,6 +148,7 @@ impl Storage {
             uncheckpointed_tick_count: 0,
             deleted_bytes: 0,
             reserved_cache_bytes: 0,
+            task_bytes: 0,
             raft_log_bytes: 0,
             released_buffers: Arc::default(),
             checkpoint_worker: WorkerState::default(),

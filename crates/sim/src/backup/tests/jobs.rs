@@ -1,6 +1,7 @@
 //! Restores beside other changes of the catalog and of the archive.
 
 use super::*;
+use coppicedb_backup::Response;
 use coppicedb_model::{Item, Value, WriteAction, WriteKind, build_key};
 use coppicedb_protocol::{BACKUP_TABLE_NAME, ItemWrite, JOB_TABLE_NAME, ReturnedItems};
 use futures::future::try_join_all;
@@ -163,8 +164,9 @@ fn test_table_that_an_earlier_release_loaded_is_omitted_although_the_groups_have
             false => Ok(Duration::ZERO),
         });
         check.put_item(1).await?;
-        check.sleep_seconds(6).await;
         check.store_state_of_earlier_release().await?;
+        // The coordinator finds the changed state at the end of its next round.
+        check.sleep_seconds(10).await;
         let time = check.pass_second().await;
         check.delete_table(&copy.name).await?;
         check.start_restore(source_time, "-other").await?;
@@ -244,7 +246,6 @@ fn test_restore_omits_more_tables_than_its_state_can_name() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 140")]
 fn test_task_takes_the_memory_for_its_blocks_from_the_cache() {
     const LOG_BYTES: u64 = 2_000_000;
     run_test(async |check| {
@@ -267,7 +268,85 @@ fn test_task_takes_the_memory_for_its_blocks_from_the_cache() {
         let world = check.simulation.get_world();
         let reserved_bytes =
             world.iterate_shards().map(|(_, node)| node.get_metrics().storage.reserved_cache_bytes).max();
-        ensure!(reserved_bytes >= Some(LOG_BYTES), "known issue 140: reserved_bytes={reserved_bytes:?}");
+        ensure!(reserved_bytes >= Some(LOG_BYTES), "reserved_bytes={reserved_bytes:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_tasks_are_small_on_a_small_cache_and_return_their_memory() {
+    run_test(async |check| {
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..120 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        check.wait_until_archived().await?;
+        check.delay_data_reads(1);
+        check.start_restore(None, "-copy").await?;
+        let measure_tasks = || {
+            let world = check.simulation.get_world();
+            world.iterate_shards().map(|(_, node)| node.get_metrics().storage.task_bytes).max().unwrap_or(0)
+        };
+        let mut max_bytes = 0;
+        while check.find_table(&format!("{TABLE_NAME}-copy")).await?.is_none() {
+            max_bytes = max_bytes.max(measure_tasks());
+            check.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        // The smallest task has one segment, and the whole log of 12 MB would fit one task of the largest size.
+        let segment_bytes = BackupConfig::default().object_bytes as u64;
+        ensure!((1..=8 * segment_bytes).contains(&max_bytes), "max_bytes={max_bytes}");
+        ensure!(measure_tasks() == 0, "an ended task has kept its memory");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_restore_completes_although_all_nodes_are_killed_in_each_of_its_phases() {
+    run_test(async |check| {
+        let keys: Vec<u64> = (0..20).collect();
+        for &hash_key in &keys {
+            check.put_item(hash_key).await?;
+        }
+        check.wait_until_archived().await?;
+        check.execute_request(Request::BackupStop).await?;
+        check.delete_table(TABLE_NAME).await?;
+        check.intercept_requests(|method, _| Ok(Duration::from_secs(if method == "GET" { 2 } else { 0 })));
+        check.start_restore(None, "").await?;
+        for phase in ["starting", "sorting the changes", "writing the items", "loading the tokens"] {
+            while !matches!(check.execute_request(Request::JobStatus).await?, Response::Job(job) if job.phase == phase)
+            {
+            }
+            check.restart_cluster(|| ()).await;
+            ensure!(check.find_table(TABLE_NAME).await?.is_none(), "the table has its name in phase={phase:?}");
+        }
+        check.wait_for_job().await?;
+        check.check_items(TABLE_NAME, &keys).await?;
+        check.sleep_seconds(10).await;
+        let objects = check.host.archive.objects.borrow();
+        let remaining_name = objects.keys().find(|name| name.starts_with("temporary") || name.starts_with("leases"));
+        ensure!(remaining_name.is_none(), "the restore has left remaining_name={remaining_name:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_restore_reads_the_changes_of_a_hot_item_in_steps() {
+    run_test(async |check| {
+        check.start_outage();
+        check.put_item(1).await?;
+        let time = check.pass_second().await;
+        // The manifest of that second has these puts, and none of them supersedes a change for it.
+        let address = ItemAddress::new(check.get_table_id(TABLE_NAME).await?, 1, 0);
+        for _ in 0..60 {
+            check.simulation.write_item(address.build_put(0, 100_000, None)).await?;
+        }
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check.check_restored_items(Some(time), &[1]).await?;
+        // A run has one segment, and a step on this small cache half as much.
+        let (read_bytes, run_bytes) =
+            (check.host.archive.max_run_read_bytes.get(), BackupConfig::default().object_bytes);
+        ensure!((1..run_bytes as u64 * 3 / 4).contains(&read_bytes), "read_bytes={read_bytes}");
         Ok(())
     });
 }

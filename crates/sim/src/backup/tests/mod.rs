@@ -4,6 +4,7 @@ mod clocks;
 mod histories;
 mod jobs;
 mod points;
+mod retention;
 mod tokens;
 
 use std::sync::Arc;
