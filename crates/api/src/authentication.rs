@@ -9,7 +9,8 @@ use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, Sign
 use crate::{CredentialStore, Role};
 use coppicedb_protocol::{REQUEST_TIMEOUT, RETRY_RECORD_LIFETIME};
 use rustc_hash::FxHashMap;
-use std::{net::IpAddr, sync::Arc, time::SystemTime};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::{net::IpAddr, sync::Arc, time::Instant, time::SystemTime};
 
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
 /// A replay of a write whose invocation id is signed must meet the call's record, so it has to be executed within that
@@ -47,7 +48,7 @@ fn is_loopback_host(host: &str) -> bool {
 pub(crate) struct Authorization<'a> {
     /// `<key id>/<date>/<region>/dynamodb/aws4_request`.
     credential: &'a str,
-    signed_headers: &'a str,
+    pub signed_headers: &'a str,
     signature: &'a [u8; 64],
 }
 
@@ -67,12 +68,7 @@ impl<'a> Authorization<'a> {
             let message = format!("SignedHeaders={signed_headers:?} must be sorted and include host and x-amz-target");
             return Err(ApiError::new(ErrorKind::IncompleteSignature, message));
         }
-        let age_seconds = check_timestamp(request.timestamp, now)?;
-        if age_seconds > MAX_WRITE_AGE_SECONDS && request.is_mutation() && signed_headers.contains("-sdk-invocation-id")
-        {
-            let limit = format!("{MAX_WRITE_AGE_SECONDS} seconds, the limit for a write with a signed invocation id,");
-            return Err(create_expiry_error(request.timestamp, &limit, now));
-        }
+        check_timestamp(request.timestamp, now)?;
         let (_, scope) = authorization.split_credential();
         if !scope.as_bytes().starts_with(&request.timestamp[..8]) || !scope.ends_with(SCOPE_SUFFIX) {
             let message = format!("credential scope={scope:?} must be <date of X-Amz-Date>/<region>{SCOPE_SUFFIX}");
@@ -116,6 +112,39 @@ impl<'a> Authorization<'a> {
 /// Returns the region that a request was signed for.
 pub(crate) fn get_signing_region<'a>(request: &Request<'a>) -> Option<&'a str> {
     Authorization::parse(request.authorization?)?.credential.split('/').nth(2)
+}
+
+/// The most advanced clock among those of the requests that the node has verified.
+#[derive(Debug)]
+pub(crate) struct ClientClock {
+    started_at: Instant,
+    /// Its Unix seconds at `started_at`.
+    start_seconds: AtomicI64,
+}
+
+impl ClientClock {
+    pub fn new() -> Self {
+        Self { started_at: Instant::now(), start_seconds: AtomicI64::new(0) }
+    }
+
+    /// Observes the date of a verified `request`. Refuses a write with a signed invocation id that is too old by both
+    /// this clock and the node's, so that a fast clock of the node refuses nothing.
+    pub fn check_write_age(&self, request: &Request<'_>, signed_headers: &str, now: SystemTime) -> ApiResult {
+        let unix_seconds = sigv4::parse_timestamp(request.timestamp).unwrap_or(0);
+        let own_start_seconds = unix_seconds - self.started_at.elapsed().as_secs() as i64;
+        let lag_seconds = self.start_seconds.load(Ordering::Relaxed) - own_start_seconds;
+        if lag_seconds < 0 {
+            self.start_seconds.fetch_max(own_start_seconds, Ordering::Relaxed);
+        }
+        if lag_seconds.min(sigv4::get_unix_seconds(now) as i64 - unix_seconds) > MAX_WRITE_AGE_SECONDS as i64
+            && request.is_mutation()
+            && signed_headers.contains("-sdk-invocation-id")
+        {
+            let limit = format!("{MAX_WRITE_AGE_SECONDS} seconds, the limit for a write with a signed invocation id,");
+            return Err(create_expiry_error(request.timestamp, &limit, now));
+        }
+        Ok(())
+    }
 }
 
 /// Verifies signatures on one thread.
@@ -198,8 +227,7 @@ fn create_expiry_error(timestamp: &[u8], limit: &str, now: SystemTime) -> ApiErr
     ApiError::new(ErrorKind::InvalidSignature, message)
 }
 
-/// Returns the age of `timestamp` in seconds, or 0 if it is in the future.
-fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult<u64> {
+fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult {
     let unix_seconds = sigv4::parse_timestamp(timestamp).ok_or_else(|| {
         let message = format!("{} must be yyyymmddThhmmssZ", describe_date_header(timestamp));
         ApiError::new(ErrorKind::IncompleteSignature, message)
@@ -208,5 +236,5 @@ fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult<u64> {
     if age_seconds.unsigned_abs() > MAX_CLOCK_SKEW_SECONDS {
         return Err(create_expiry_error(timestamp, "15 minutes", now));
     }
-    Ok(age_seconds.max(0) as u64)
+    Ok(())
 }

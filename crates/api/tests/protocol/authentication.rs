@@ -214,7 +214,10 @@ fn test_write_with_a_signed_invocation_id_expires_before_its_record() {
     run_test(async {
         let (fixture, _file, _) = start_server();
         for (operation, signed_header, age_seconds, expected_name) in [
-            ("DeleteTable", "amz-sdk-invocation-id", 311, "InvalidSignatureException"),
+            // Until a request confirms it, the node's clock may be the wrong one.
+            ("DeleteTable", "amz-sdk-invocation-id", 720, "ResourceNotFoundException"),
+            ("DescribeTable", "content-type", 0, "ResourceNotFoundException"),
+            ("DeleteTable", "amz-sdk-invocation-id", 313, "InvalidSignatureException"),
             ("DeleteTable", "amz-sdk-invocation-id", 200, "ResourceNotFoundException"),
             ("DeleteTable", "content-type", 600, "ResourceNotFoundException"),
             ("DescribeTable", "amz-sdk-invocation-id", 600, "ResourceNotFoundException"),
