@@ -15,3 +15,19 @@ fn test_each_search_text_matches_exactly_once() {
     let stale_bugs: Vec<_> = match_counts.filter(|&(_, match_count)| match_count != 1).collect();
     assert_eq!(stale_bugs, [], "each entry is a name and its match count; update planted-bugs.toml");
 }
+
+#[test]
+fn test_each_text_fits_into_a_branch_of_an_if() {
+    let bugs: toml::Table = include_str!("../planted-bugs.toml").parse().unwrap();
+    // The scope of a final `let` would end with its branch.
+    let is_valid = |text: &toml::Value| {
+        let block = syn::parse_str::<syn::Block>(&format!("{{ {} }}", text.as_str().unwrap()));
+        block.is_ok_and(|block| !matches!(block.stmts.last(), Some(syn::Stmt::Local(_))))
+    };
+    let invalid_bugs = bugs.iter().filter(|(_, bug)| !is_valid(&bug["search"]) || !is_valid(&bug["replace"]));
+    let invalid_names: Vec<_> = invalid_bugs.map(|(name, _)| name.as_str()).collect();
+    assert!(
+        invalid_names.is_empty(),
+        "the texts of invalid_names={invalid_names:?} are no whole expressions or statements"
+    );
+}
