@@ -125,11 +125,12 @@ impl Controller {
         let mut members = group.voters;
         members.sort_by_key(|&node_id| (node_id != leader, node_id));
         let is_healthy = has_same_nodes(&members, &group.healthy_voters) && group.full_voters.is_empty();
+        let lagging_voters = members.iter().copied().filter(|id| !group.healthy_voters.contains(id)).collect();
         let drop_version = group.load.drop_version;
-        let previous = self
-            .observations
-            .groups
-            .insert(group.id, GroupObservation { load: group.load, is_healthy, full_voters: group.full_voters });
+        let previous = self.observations.groups.insert(
+            group.id,
+            GroupObservation { load: group.load, is_healthy, full_voters: group.full_voters, lagging_voters },
+        );
         self.has_changed |=
             previous.is_none_or(|old| old.is_healthy != is_healthy || old.load.drop_version != drop_version);
 

@@ -259,12 +259,17 @@ impl<'a> Layout<'a> {
         is_data_group: bool,
         size_bytes: u64,
     ) -> bool {
-        let slot = &self.nodes[node];
         let degraded_count = members.iter().filter(|&&member| self.nodes[member].is_degraded).count();
         let is_urgent = is_data_group && 2 * degraded_count >= members.len();
+        self.can_replace_degraded_nodes && self.has_stayed_degraded(node, is_urgent, size_bytes)
+    }
+
+    /// Returns whether `node` has been degraded for as long as a copy of `size_bytes` takes, plus the timeout of a
+    /// degraded node unless `is_urgent` is set.
+    pub fn has_stayed_degraded(&self, node: NodeIndex, is_urgent: bool, size_bytes: u64) -> bool {
         let copy_duration = Duration::from_secs(size_bytes / COPY_BYTES_PER_SECOND);
         let timeout = if is_urgent { copy_duration } else { copy_duration + self.degraded_timeout };
-        self.can_replace_degraded_nodes && slot.is_degraded && slot.degraded_duration >= timeout
+        self.nodes[node].is_degraded && self.nodes[node].degraded_duration >= timeout
     }
 
     pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {

@@ -51,6 +51,8 @@ pub struct GroupObservation {
     pub is_healthy: bool,
     /// The voters whose disks are full. A group with one is not healthy.
     pub full_voters: Vec<NodeId>,
+    /// The voters that are silent, incomplete or behind.
+    pub lagging_voters: Vec<NodeId>,
 }
 
 impl Observations {

@@ -36,6 +36,7 @@ struct GroupPlan<'a> {
     /// Its members are its target, and all of them are up and healthy.
     is_settled: bool,
     full_voters: &'a [NodeId],
+    lagging_voters: &'a [NodeId],
 }
 
 impl GroupPlan<'_> {
@@ -106,6 +107,14 @@ impl GroupPlan<'_> {
         self.full_voters.contains(&slot.id) || (is_arriving && self.size_bytes > 0 && !slot.disk.has_space_for(0))
     }
 
+    /// Returns whether `node` has long been degraded, and keeps the group from settling as a lagging voter or as a copy.
+    fn is_too_slow(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
+        let slot = &layout.nodes[node];
+        slot.is_up
+            && (self.lagging_voters.contains(&slot.id) || !self.record.members.contains(&slot.id))
+            && layout.has_stayed_degraded(node, false, self.size_bytes)
+    }
+
     /// Returns whether `node` has no replica yet, and shares a domain with another target although an unused one is up.
     fn is_arriving_colocated(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
         !self.record.members.contains(&layout.nodes[node].id) && layout.has_avoidable_conflict(node, &self.target)
@@ -128,6 +137,8 @@ impl GroupPlan<'_> {
         };
         let is_incomplete = (self.target.len() < replica_count && can_add_member(layout))
             || self.target.iter().any(|&node| self.is_arriving_colocated(layout, node));
+        let has_room =
+            |new: &Cost, old: Option<&Cost>| !new.lacks_space && old.is_some_and(|old| new.conflicts <= old.conflicts);
         for node in self.target.clone() {
             let slot = &layout.nodes[node];
             let is_member = self.record.members.contains(&slot.id);
@@ -139,12 +150,11 @@ impl GroupPlan<'_> {
             } else if slot.must_evacuate {
                 self.replace_member(layout, Some(node), |_, _| true);
             } else if self.is_out_of_space(layout, node) {
-                let has_room = |new: &Cost, old: Option<&Cost>| {
-                    !new.lacks_space && old.is_some_and(|old| new.conflicts <= old.conflicts)
-                };
                 if self.replace_member(layout, Some(node), has_room) {
                     layout.nodes[node].disk.free_bytes += self.size_bytes;
                 }
+            } else if self.is_too_slow(layout, node) {
+                self.replace_member(layout, Some(node), |new, old| !new.is_degraded && has_room(new, old));
             }
         }
 
@@ -239,6 +249,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
             size_bytes,
             is_settled,
             full_voters: &observation.full_voters,
+            lagging_voters: &observation.lagging_voters,
         });
     }
     choose_shard_indexes(&mut plans, map, &layout);

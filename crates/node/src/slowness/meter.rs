@@ -112,8 +112,12 @@ impl LocalMeter {
         self.window.turns.add_sample(duration);
     }
 
-    pub(super) fn finish_window(&mut self, window_duration: Duration) -> Measurements {
-        let window = std::mem::take(&mut self.window);
+    pub(super) fn finish_window(&mut self, now: MonotonicTime, window_duration: Duration) -> Measurements {
+        let mut window = std::mem::take(&mut self.window);
+        // A sync that outlasts the window counts with its time so far, or a disk that hangs would look idle.
+        if let Some((_, appended_at)) = self.timed_record.filter(|_| window.syncs.count == 0) {
+            window.syncs.add_sample(now - appended_at);
+        }
         let busy_seconds = window.turns.total.as_secs_f64();
         let work = window.input_count as f64 + window.frame_bytes as f64 / BYTES_PER_WORK_UNIT;
         self.recent_work = DECAY_FACTOR * self.recent_work + work;

@@ -147,7 +147,7 @@ impl SlownessMonitor {
             return false;
         }
         self.window_started_at = now;
-        self.measurements = self.meter.finish_window(elapsed);
+        self.measurements = self.meter.finish_window(now, elapsed);
         self.peers.retain(|_, peer| peer.remaining_windows > 0);
         for peer in self.peers.values_mut() {
             peer.remaining_windows -= 1;
