@@ -262,7 +262,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
         };
         let is_followed = pipelined_byte.is_some() || !self.input[request.size_bytes..].trim_ascii().is_empty();
-        let received_at = self.arrival_clock.date_request(read_at, idle_times, is_followed);
+        let received_at = self.arrival_clock.date_request(read_at, idle_times, is_followed, &server.pauses);
         let disconnection = SetOnce::new();
         let request = request.attach_disconnection(&disconnection);
         select(
@@ -271,7 +271,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         )
         .await;
 
-        let is_keep_alive = request.is_keep_alive && !server.is_shutting_down();
+        let is_keep_alive = request.is_keep_alive && !self.response.closes_connection && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, request.method != "HEAD");
         // A response that exists is sent even above the limit. It is counted so that further requests are refused.
         let mut output_reservation = Reservation::new(&server.config.buffered_bytes);

@@ -271,6 +271,7 @@ fn parse_decimal(digits: &[u8]) -> Option<usize> {
 pub(crate) struct ResponseBuffer {
     head: Vec<u8>,
     message: Vec<u8>,
+    pub closes_connection: bool,
 }
 
 impl ResponseBuffer {
@@ -323,7 +324,7 @@ impl ResponseBuffer {
     /// Frees the buffers if they have grown beyond `max_bytes`.
     pub fn limit_capacity(&mut self, max_bytes: usize) {
         if self.head.capacity() + self.message.capacity() > max_bytes {
-            *self = Self::default();
+            (self.head, self.message) = Default::default();
         }
     }
 }

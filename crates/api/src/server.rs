@@ -2,6 +2,7 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
+use crate::arrival::{HEARTBEAT_INTERVAL, PauseMonitor};
 use crate::authentication::{Authorization, ClientClock, Verifier, check_local_origin};
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -72,6 +73,7 @@ pub struct Server<B> {
     id_counter: Cell<u128>,
     latest_request_at: Cell<Instant>,
     resumed_at: Cell<Instant>,
+    pub(crate) pauses: PauseMonitor,
     is_shutting_down: Cell<bool>,
     shutdown: Notify,
     pub(crate) large_step: Mutex<()>,
@@ -91,6 +93,7 @@ impl<B: Backend> Server<B> {
             id_counter: Cell::new(u128::from_le_bytes(seed)),
             latest_request_at: Cell::new(Instant::now()),
             resumed_at: Cell::new(Instant::now()),
+            pauses: PauseMonitor::default(),
             is_shutting_down: Cell::new(false),
             shutdown: Notify::new(),
             large_step: Mutex::new(()),
@@ -126,6 +129,14 @@ impl<B: Backend> Server<B> {
         }
     }
 
+    /// Notes the pauses of this thread indefinitely, so that no write that has waited through one gets a new deadline.
+    pub async fn monitor_pauses(&self) {
+        loop {
+            self.pauses.record_heartbeat(Instant::now());
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
     /// Returns whether this thread may have been paused shortly before `now`.
     pub(crate) fn has_resumed_recently(&self, now: Instant) -> bool {
         if now > self.latest_request_at.replace(now) + PAUSE_THRESHOLD {
@@ -138,7 +149,8 @@ impl<B: Backend> Server<B> {
         xxhash_rust::xxh3::xxh3_128(&self.id_counter.replace(self.id_counter.get().wrapping_add(1)).to_le_bytes())
     }
 
-    /// Leaves the response to `request` in `response`.
+    /// Leaves the response to `request` in `response`. Its connection closes after a failed authentication, since it would
+    /// keep a place among the few that have no signature.
     pub(crate) async fn handle_request(
         &self,
         request: &Request<'_>,
@@ -167,7 +179,10 @@ impl<B: Backend> Server<B> {
                 .await
             }
             Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
-            Err(error) => Err(request.account_for_authenticated_try(error)),
+            Err(error) => {
+                response.closes_connection = !matches!(error.kind, ErrorKind::NotSubmitted | ErrorKind::AccessDenied);
+                Err(request.account_for_authenticated_try(error))
+            }
         };
         let body_bytes = if result.is_ok() { response.get_body().len() } else { 0 };
         let error_name = match self.admit_encoded_response(operation, result, body_bytes) {

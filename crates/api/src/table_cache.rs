@@ -9,6 +9,9 @@ use coppicedb_protocol::{ClusterMap, RequestDate, TableRecord};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 
+/// Of an invalid name in its error message.
+const MAX_QUOTED_BYTES: usize = 300;
+
 /// The immutable properties of a table. Each thread has a copy, so that no reference count is shared.
 pub(crate) struct Table {
     pub id: TableId,
@@ -64,6 +67,7 @@ pub(crate) fn parse_table_name<'a>(parameter: &str, reference: &'a str) -> ApiRe
     if coppicedb_protocol::is_valid_table_name(name) {
         return Ok(name);
     }
+    let reference = &reference[..reference.floor_char_boundary(MAX_QUOTED_BYTES)];
     let message = format!("{parameter} must be 3 to 255 characters of [a-zA-Z0-9_.-] or a table ARN: {reference:?}");
     Err(ApiError::from_invalid_input(message))
 }

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 
+use serde::de::{Expected, Unexpected};
 use serde::{Deserialize, Serialize};
 
 pub(crate) type Result<T, E = ValidationError> = std::result::Result<T, E>;
@@ -56,6 +57,12 @@ impl ValidationError {
 impl serde::de::Error for ValidationError {
     fn custom<T: Display>(message: T) -> Self {
         Self::from_malformed_json(message)
+    }
+
+    fn invalid_type(unexpected: Unexpected<'_>, expected: &dyn Expected) -> Self {
+        let excerpt = if let Unexpected::Str(text) = unexpected { Some(format_excerpt(text.as_bytes())) } else { None };
+        let unexpected = excerpt.as_deref().map_or(unexpected, Unexpected::Str);
+        Self::from_malformed_json(format_args!("invalid type: {unexpected}, expected {expected}"))
     }
 
     fn missing_field(field: &'static str) -> Self {

@@ -18,6 +18,9 @@ pub const EXPIRY_DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 /// This long after time to live was disabled, no deletion applies any more, even if its node's clock runs slow.
 pub const DISABLING_DELAY: Duration = EXPIRY_DELETION_TIMEOUT.saturating_add(Duration::from_millis(100));
 
+/// DynamoDB's limit on the items of one transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+
 /// Which versions of the item a write returns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReturnedItems {
@@ -320,6 +323,10 @@ pub type ReadItems = smallvec::SmallVec<[Option<Item>; 1]>;
 #[allow(missing_docs)]
 pub enum ClientResponse {
     Items(ReadItems),
+    /// Answers a read that does not fit the gateway's memory and exceeds [`MAX_TRANSACTION_BYTES`] by its first items.
+    OversizedItems {
+        size_bytes: usize,
+    },
     Page(Page),
     Write(WriteResult),
     Transaction(TransactionResult),

@@ -6,8 +6,8 @@
 use crate::addressing::find_key_indices;
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_protocol::{
-    AttemptId, ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, Keys, MonotonicTime, ReadItems,
-    ReadMode, ReadVersion,
+    AttemptId, ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, Keys, MAX_TRANSACTION_BYTES,
+    MonotonicTime, ReadItems, ReadMode, ReadVersion,
 };
 
 /// Bounds a reply to about 26 MB, since an encoded item can have twice the bytes that count towards its limit.
@@ -96,7 +96,11 @@ impl ReadTransaction {
         if self.pending_key_count > 0 {
             return Transition::Continue;
         }
+        let count_bytes = |items: &ReadItems| items.iter().flatten().map(|item| item.get_size_bytes()).sum::<usize>();
         match self.error.take() {
+            Some(GroupError::Overloaded(_)) if count_bytes(&self.items) > MAX_TRANSACTION_BYTES => {
+                Transition::Respond(Ok(ClientResponse::OversizedItems { size_bytes: count_bytes(&self.items) }))
+            }
             None => Transition::Respond(Ok(ClientResponse::Items(std::mem::take(&mut self.items)))),
             Some(GroupError::Contended) if step.now < self.deadline => {
                 self.retry_count += 1;

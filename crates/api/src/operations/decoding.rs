@@ -113,6 +113,12 @@ impl<T, const MAX: usize> BoundedList<T, MAX> {
     }
 }
 
+impl<T, const MAX: usize> From<Vec<T>> for BoundedList<T, MAX> {
+    fn from(elements: Vec<T>) -> Self {
+        Self { length: elements.len(), elements }
+    }
+}
+
 impl<'de, T: Deserialize<'de>, const MAX: usize> Deserialize<'de> for BoundedList<T, MAX> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_seq(CollectionVisitor::<Self>(PhantomData))

@@ -2,7 +2,7 @@
 //!
 //! A request is translated only after its decoding has met such a parameter, so other requests pay nothing.
 
-use super::decoding::{decode_input, require_parameter, require_range};
+use super::decoding::{BoundedList, BoundedMap, decode_input, require_parameter, require_range};
 use crate::Operation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Item, OwnedValue};
@@ -10,8 +10,15 @@ use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
 
-/// Bounds the memory of the translation, whose maps are not bounded while they are decoded.
-const MAX_BODY_BYTES: usize = 2 << 20;
+/// The translation copies the body a few times. The JSON of the largest item fits.
+const MAX_BODY_BYTES: usize = 4 << 20;
+/// No expression of 4,096 bytes has more names or values.
+const MAX_ELEMENT_COUNT: usize = 1_400;
+/// The limit of `IN`.
+const MAX_OPERAND_COUNT: usize = 100;
+const MAX_TABLE_COUNT: usize = 100;
+/// Of one JSON object. The placeholders of three expressions fit.
+const MAX_MEMBER_COUNT: usize = 8_192;
 const EXPRESSION_PARAMETERS: [&str; 7] = [
     "ConditionExpression",
     "ExpressionAttributeNames",
@@ -37,21 +44,28 @@ const LEGACY_PARAMETERS: [(&str, &[Operation]); 7] = {
 
 /// The members of a JSON object.
 type Members = BTreeMap<String, Box<RawValue>>;
+type Attributes<T> = Option<BoundedMap<T, MAX_ELEMENT_COUNT>>;
+type Operands = Option<BoundedList<OwnedValue, MAX_OPERAND_COUNT>>;
+
+fn collect_attributes<T>(parameter: &str, attributes: Attributes<T>) -> ApiResult<BTreeMap<String, T>> {
+    Ok(attributes.map(|map| map.0.into_elements(parameter, 0)).transpose()?.into_iter().flatten().collect())
+}
+
+fn collect_operands(operands: Operands) -> ApiResult<Vec<OwnedValue>> {
+    operands.map_or(Ok(Vec::new()), |list| list.into_elements("AttributeValueList", 0))
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct LegacyInput {
-    attributes_to_get: Option<Vec<String>>,
-    #[serde(default)]
-    attribute_updates: BTreeMap<String, AttributeUpdate>,
+    attributes_to_get: Option<BoundedList<String, MAX_ELEMENT_COUNT>>,
+    attribute_updates: Attributes<AttributeUpdate>,
     #[serde(default)]
     conditional_operator: ConditionalOperator,
-    #[serde(default)]
-    expected: BTreeMap<String, Expectation>,
-    #[serde(default)]
-    key_conditions: BTreeMap<String, Comparison>,
-    #[serde(default, alias = "ScanFilter")]
-    query_filter: BTreeMap<String, Comparison>,
+    expected: Attributes<Expectation>,
+    key_conditions: Attributes<Comparison>,
+    #[serde(alias = "ScanFilter")]
+    query_filter: Attributes<Comparison>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -101,24 +115,23 @@ enum ComparisonOperator {
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
 struct Comparison {
     comparison_operator: ComparisonOperator,
-    #[serde(default)]
-    attribute_value_list: Vec<OwnedValue>,
+    attribute_value_list: Operands,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
 struct Expectation {
     comparison_operator: Option<ComparisonOperator>,
-    #[serde(default)]
-    attribute_value_list: Vec<OwnedValue>,
+    attribute_value_list: Operands,
     value: Option<OwnedValue>,
     exists: Option<bool>,
 }
 
 impl Expectation {
     fn into_comparison(self, attribute: &str) -> ApiResult<Comparison> {
-        let Self { comparison_operator, mut attribute_value_list, value, exists } = self;
-        let has_list = !attribute_value_list.is_empty();
+        let Self { comparison_operator, attribute_value_list, value, exists } = self;
+        let mut operands = collect_operands(attribute_value_list)?;
+        let has_list = !operands.is_empty();
         let comparison_operator = match (comparison_operator, exists, &value) {
             (Some(operator), None, None) => operator,
             (Some(operator), None, Some(_)) if !has_list => operator,
@@ -131,8 +144,8 @@ impl Expectation {
                 )));
             }
         };
-        attribute_value_list.extend(value);
-        Ok(Comparison { comparison_operator, attribute_value_list })
+        operands.extend(value);
+        Ok(Comparison { comparison_operator, attribute_value_list: Some(operands.into()) })
     }
 }
 
@@ -160,7 +173,9 @@ impl ExpressionBuilder {
 
     fn format_comparison(&mut self, attribute: &str, comparison: Comparison) -> ApiResult<String> {
         let name = self.add_name(attribute);
-        let values: Vec<_> = comparison.attribute_value_list.into_iter().map(|value| self.add_value(value)).collect();
+        let operands = collect_operands(comparison.attribute_value_list)?;
+        require_range("number of values in the legacy parameters", self.values.len(), 0..=MAX_ELEMENT_COUNT)?;
+        let values: Vec<_> = operands.into_iter().map(|value| self.add_value(value)).collect();
         Ok(match (comparison.comparison_operator, &values[..]) {
             (ComparisonOperator::Eq, [value]) => format!("{name}={value}"),
             (ComparisonOperator::Ne, [value]) => format!("{name}<>{value}"),
@@ -253,7 +268,9 @@ fn translate_batch(body: &[u8]) -> ApiResult<Members> {
     let mut members = parse_members(body)?;
     let requests = require_parameter("RequestItems", members.get_mut("RequestItems"))?;
     let mut tables = BTreeMap::new();
-    for (table, request) in parse_members(requests.get().as_bytes())? {
+    let table_requests = parse_members(requests.get().as_bytes())?;
+    require_range("length of RequestItems", table_requests.len(), 0..=MAX_TABLE_COUNT)?;
+    for (table, request) in table_requests {
         tables.insert(table, translate_object(Operation::BatchGetItem, request.get().as_bytes())?);
     }
     *requests = to_raw_value(&tables).map_err(convert_json_error)?;
@@ -261,7 +278,8 @@ fn translate_batch(body: &[u8]) -> ApiResult<Members> {
 }
 
 fn parse_members(object: &[u8]) -> ApiResult<Members> {
-    let mut members: Members = serde_json::from_slice(object).map_err(convert_json_error)?;
+    let members: BoundedMap<_, MAX_MEMBER_COUNT> = serde_json::from_slice(object).map_err(convert_json_error)?;
+    let mut members = Members::from_iter(members.0.into_elements("a JSON object", 0)?);
     members.retain(|_, value| value.get() != "null");
     Ok(members)
 }
@@ -298,22 +316,25 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<Members> {
     }
 
     let mut expected = BTreeMap::new();
-    for (attribute, expectation) in input.expected {
+    for (attribute, expectation) in collect_attributes("Expected", input.expected)? {
         let comparison = expectation.into_comparison(&attribute)?;
         expected.insert(attribute, comparison);
     }
     let condition = builder.format_condition(expected, input.conditional_operator)?;
 
-    if input.attributes_to_get.as_ref().is_some_and(Vec::is_empty) {
+    let names = input.attributes_to_get.map(|names| names.into_elements("AttributesToGet", 0)).transpose()?;
+    if names.as_ref().is_some_and(Vec::is_empty) {
         return Err(ApiError::from_invalid_input("AttributesToGet must not be empty"));
     }
-    let paths: Vec<_> = input.attributes_to_get.iter().flatten().map(|name| builder.add_name(name)).collect();
+    let paths: Vec<_> = names.iter().flatten().map(|name| builder.add_name(name)).collect();
+    let filter = collect_attributes("the filter", input.query_filter)?;
+    let key_conditions = collect_attributes("KeyConditions", input.key_conditions)?;
     let texts = [
         ("ConditionExpression", condition),
-        ("FilterExpression", builder.format_condition(input.query_filter, input.conditional_operator)?),
-        ("KeyConditionExpression", builder.format_condition(input.key_conditions, ConditionalOperator::And)?),
+        ("FilterExpression", builder.format_condition(filter, input.conditional_operator)?),
+        ("KeyConditionExpression", builder.format_condition(key_conditions, ConditionalOperator::And)?),
         ("ProjectionExpression", paths.join(",")),
-        ("UpdateExpression", builder.format_update(input.attribute_updates)?),
+        ("UpdateExpression", builder.format_update(collect_attributes("AttributeUpdates", input.attribute_updates)?)?),
     ];
     let placeholders = [
         ("ExpressionAttributeNames", to_raw_value(&builder.names)),

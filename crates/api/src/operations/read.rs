@@ -4,13 +4,13 @@ use super::call::{Call, Usage, require_distinct_keys};
 use super::decoding::{BoundedList, ReturnConsumedCapacity, Text, decode_input, require_range};
 use super::encoding::{begin_element, begin_member, check_transaction_json, write_item};
 use super::expression_memory::ExpressionMemory;
-use super::transaction::{DUPLICATE_ITEM_MESSAGE, KeyErrors, MAX_ACTION_COUNT, MAX_TRANSACTION_BYTES};
+use super::transaction::{DUPLICATE_ITEM_MESSAGE, KeyErrors, MAX_ACTION_COUNT};
 use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult};
 use crate::large_requests::ReadSample;
 use coppicedb_model::{ExpressionNames, Item, Key, MAX_ITEM_BYTES, Projection, TableId};
-use coppicedb_protocol::{ClientRequest, ClientResponse, ReadItems};
+use coppicedb_protocol::{ClientRequest, ClientResponse, MAX_TRANSACTION_BYTES, ReadItems};
 use serde::Deserialize;
 use smallvec::{SmallVec, smallvec};
 use std::time::Duration;
@@ -85,6 +85,9 @@ impl<B: Backend> Call<'_, B> {
         let request = ClientRequest::Read(keys, self.request.get_try_number());
         match self.server.backend.execute_until(request, deadline).await? {
             ClientResponse::Items(items) if items.len() == key_count => Ok(items),
+            ClientResponse::OversizedItems { size_bytes } => Err(ApiError::from_invalid_input(format!(
+                "total size_bytes of the items is at least {size_bytes}, and must be at most {MAX_TRANSACTION_BYTES}"
+            ))),
             _ => Err(ApiError::from_unexpected_response()),
         }
     }

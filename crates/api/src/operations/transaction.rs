@@ -15,13 +15,12 @@ use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
-    ClientRequest, ClientResponse, ItemWrite, TransactionResult, UNKNOWN_TRY_NUMBER, WriteRejection, WriteTransaction,
-    encode_into,
+    ClientRequest, ClientResponse, ItemWrite, MAX_TRANSACTION_BYTES, TransactionResult, UNKNOWN_TRY_NUMBER,
+    WriteRejection, WriteTransaction, encode_into,
 };
 use serde::Deserialize;
 
 pub(super) const MAX_ACTION_COUNT: usize = 100;
-pub(super) const MAX_TRANSACTION_BYTES: usize = 4 << 20;
 pub(super) const DUPLICATE_ITEM_MESSAGE: &str = "Transaction request cannot include multiple operations on one item";
 const MAX_TOKEN_LENGTH: usize = 36;
 

@@ -252,3 +252,18 @@ fn test_replay_with_another_unsigned_invocation_id_is_the_same_call() {
         assert_eq!(ids[0], ids[1], "known issue 37: the replay is a new call");
     });
 }
+
+#[test]
+fn test_connection_closes_after_a_failed_authentication() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let mut connection = fixture.open_connection();
+        for (key_id, expected_status) in [("KEY", 200), ("REVOKED", 400)] {
+            connection.send_bytes(encode_list_tables(key_id, "secret", SystemTime::now())).await;
+            assert_eq!(connection.read_response().await.unwrap().status, expected_status);
+        }
+        let started_at = tokio::time::Instant::now();
+        assert!(connection.read_response().await.is_none());
+        assert_eq!(started_at.elapsed(), Duration::ZERO, "only the idle timeout has closed the connection");
+    });
+}

@@ -63,6 +63,23 @@ fn test_first_write_that_is_followed_is_as_old_as_its_connection() {
 }
 
 #[test]
+fn test_discarded_input_gives_no_new_deadline_to_a_write_that_waited_through_a_pause() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let server = fixture.0.clone();
+        tokio::task::spawn_local(async move { server.monitor_pauses().await });
+        sleep(Duration::from_secs(8)).await;
+        for (pause_seconds, expected_status) in [(0, 200), (8, 400), (0, 200)] {
+            tokio::time::advance(Duration::from_secs(pause_seconds)).await;
+            let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
+            connection.send_bytes([encode_put(), b"\r\n".to_vec()].concat()).await;
+            assert_eq!(read_statuses(&mut connection).await, [expected_status]);
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
+#[test]
 fn test_write_of_unknown_age_is_refused_and_its_retry_applies() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;

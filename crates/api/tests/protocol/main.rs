@@ -11,6 +11,7 @@ mod expiry;
 mod fuzz;
 mod half_close;
 mod items;
+mod legacy_limits;
 mod memory;
 mod pages;
 mod refusals;

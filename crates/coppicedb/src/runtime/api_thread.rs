@@ -66,6 +66,8 @@ impl ApiThread {
         let server = Rc::new(Server::new(backend, self.config));
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.get_backend().exchange_batches().await });
+        let task_server = Rc::clone(&server);
+        spawn_local(async move { task_server.monitor_pauses().await });
         let mut background_tasks = JoinSet::new();
         if is_last_thread {
             let server = Rc::clone(&server);

@@ -111,3 +111,20 @@ fn test_leader_holds_few_returned_items_at_once() {
     let result = cluster.execute_request(leader, table.create_transaction(REQUEST_COUNT, writes));
     assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))));
 }
+
+#[test]
+fn test_read_transaction_is_not_refused_for_its_own_items() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 92, |_, config| config.router.flow.max_memory_bytes = 2 << 20);
+    let table = Table::create_table(&mut cluster);
+    for id in 0..100 {
+        let json = format!(r#"{{"id":{{"N":"{id}"}},"text":{{"S":"{}"}}}}"#, "x".repeat(125_000));
+        let mut write = table.create_write(id, 0);
+        write.action.kind = WriteKind::Put(Item::from_json(&json).unwrap());
+        cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(id.into(), 1))).unwrap();
+    }
+    let mut read_items = |count| {
+        cluster.execute_request(0, ClientRequest::Read((0..count).map(|id| table.build_key(id)).collect(), 1)).unwrap()
+    };
+    assert!(matches!(read_items(33), ClientResponse::Items(items) if items.iter().all(Option::is_some)));
+    assert!(matches!(read_items(100), ClientResponse::OversizedItems { .. }));
+}

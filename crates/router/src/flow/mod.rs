@@ -26,6 +26,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use window::{Sample, Window, WindowSettings};
 
+/// An encoded item can have twice the bytes that count towards its limit, and a few more.
+const MAX_ENCODED_TRANSACTION_BYTES: u64 = 2 * coppicedb_protocol::MAX_TRANSACTION_BYTES as u64 + (64 << 10);
 /// The charge for a request beside its encoded size: its state here and in the API.
 const REQUEST_OVERHEAD_BYTES: u64 = 2 << 10;
 /// A call takes one credit, and one more for each such part of its encoded size.
@@ -334,9 +336,11 @@ impl FlowControl {
     }
 
     /// Charges the items in one part of a read's result, and returns their size. Replaces them with an error if the
-    /// memory is full.
-    pub fn charge_result(&mut self, result: &mut GroupResult) -> u64 {
-        if let Some(overload) = self.find_memory_overload().filter(|_| result.is_ok()) {
+    /// memory is full. The `own_bytes` of its earlier parts do not count while they can be those of a valid transaction.
+    pub fn charge_result(&mut self, result: &mut GroupResult, own_bytes: u64) -> u64 {
+        let is_exempt = own_bytes <= MAX_ENCODED_TRANSACTION_BYTES
+            && self.get_used_bytes() - own_bytes < self.config.max_memory_bytes;
+        if let Some(overload) = self.find_memory_overload().filter(|_| result.is_ok() && !is_exempt) {
             *result = Err(GroupError::Overloaded(overload));
         }
         let size_bytes = result.as_ref().map_or(0, |response| response.count_item_bytes() as u64);

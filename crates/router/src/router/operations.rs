@@ -190,7 +190,7 @@ impl Router {
                     // A no vote holds no intent, so it can be replaced with a refusal.
                     let has_items = |response: &GroupResponse| response.count_item_bytes() > 0;
                     if request.is_item_read() || result.as_ref().is_ok_and(has_items) {
-                        slot.result_bytes += self.calls.flow.charge_result(&mut result);
+                        slot.result_bytes += self.calls.flow.charge_result(&mut result, slot.result_bytes);
                     }
                 }
                 self.step_operation(context, index, phase, |operation, step| match operation {

@@ -282,13 +282,19 @@ fn test_items_of_an_unfinished_read_lock_memory_until_it_ends() {
     let mut fixture = Fixture::with_config(&RouterConfig { flow, ..Default::default() });
     let item = coppicedb_model::Item::from_json(&format!(r#"{{"id":{{"S":"{}"}}}}"#, "x".repeat(100_000))).unwrap();
     fixture.submit_request(ClientRequest::Read(vec![create_key(1, 0), create_key(2, 0)].into(), 1));
-    let version = ReadVersion { group_id: GroupId(1), term: 1, change_count: 1, dependency_index: 0 };
-    let response = GroupResponse::Items { items: [Some(item)].into(), version };
-    fixture.answer_request(1, Ok(response.clone()));
+    fixture.submit_request(ClientRequest::Read(vec![create_key(3, 0), create_key(3, 1)].into(), 1));
+    let create_response = |group, item_count| {
+        let version = ReadVersion { group_id: GroupId(group), term: 1, change_count: 1, dependency_index: 0 };
+        Ok(GroupResponse::Items { items: vec![Some(item.clone()); item_count].into(), version })
+    };
+    fixture.answer_request(1, create_response(1, 1));
     assert!(fixture.router.is_overloaded());
-    fixture.answer_request(2, Ok(response));
+    fixture.answer_request(3, create_response(3, 2));
     assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
     assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GatewayMemory), 1);
+    fixture.answer_request(2, create_response(2, 1));
+    (1..3).for_each(|group| _ = fixture.answer_request(group, Ok(GroupResponse::Validated(true))));
+    assert!(matches!(fixture.take_response(), Some(Ok(ClientResponse::Items(_)))));
     assert!(!fixture.router.is_overloaded());
 }
 
