@@ -12,6 +12,8 @@ pub(crate) struct SizeSplitter {
     /// Present while a scan runs or a leaf may need one.
     next_step_at: Option<MonotonicTime>,
     requested_splits: Vec<PartitionId>,
+    /// The oversized leaves in which a scan found no cut. They are scanned again only after all other candidates.
+    uncut_leaf_ids: Vec<PartitionId>,
 }
 
 /// Returns whether the leaf is over its size limit and has more than one item.
@@ -53,7 +55,9 @@ impl SizeSplitter {
         let leaf = requested.or_else(|| {
             let leaves = tree.leaves.iter().map(|entry| entry.1);
             let candidates = leaves.filter(|leaf| leaf.record.shape.is_usage_estimated || is_oversized(context, leaf));
-            candidates.max_by_key(|leaf| leaf.get_size_bytes())
+            candidates
+                .filter(|leaf| !self.uncut_leaf_ids.contains(&leaf.record.id))
+                .max_by_key(|leaf| leaf.get_size_bytes())
         })?;
         Some(SplitKeyScan::new(leaf, context.map.get_split_limits(leaf.get_table_id()).size_bytes, requested.is_some()))
     }
@@ -61,6 +65,8 @@ impl SizeSplitter {
     /// Scans about `step_bytes`, and returns whether more work may follow.
     fn advance_scan(&mut self, context: &mut LeaderContext<'_>, tree: &mut Tree, step_bytes: usize) -> bool {
         let Some(mut scan) = self.scan.take().or_else(|| self.start_scan(context, tree)) else {
+            // The next search is in the next window, so that an uncut leaf is not scanned without pause.
+            self.uncut_leaf_ids.clear();
             return false;
         };
         let leaf = tree.leaves.get_mut(&scan.range.start).map(|entry| entry.1);
@@ -77,11 +83,11 @@ impl SizeSplitter {
             return true;
         }
         let children = scan.plan_split(&leaf.record.shape);
-        let is_split = children.len() > 1;
-        if is_split {
+        if children.len() > 1 {
             tree.split_leaf(context, &scan.range, children);
+        } else {
+            self.uncut_leaf_ids.push(scan.leaf_id);
         }
-        // A leaf that could not be cut waits for the next window, so that it is not scanned without pause.
-        is_split || scan.is_forced
+        true
     }
 }

@@ -73,7 +73,9 @@ impl SplitKeyScan {
     }
 
     fn count_item(&mut self, key: &[u8], usage: Usage) {
-        let is_full = self.get_last_segment().usage.get_size_bytes() * SEGMENT_COUNT >= self.target_bytes;
+        // A large item starts a segment, or its leaf could not be cut between it and a small predecessor.
+        let size_bytes = self.get_last_segment().usage.get_size_bytes();
+        let is_full = size_bytes > 0 && size_bytes.max(usage.get_size_bytes()) * SEGMENT_COUNT >= self.target_bytes;
         let hash_prefix = get_hash_prefix(key);
         if self.is_range_leaf {
             if is_full {

@@ -169,3 +169,20 @@ fn test_idle_leaf_stays_until_it_has_merged_with_arriving_neighbour() {
     cluster.run_for(Duration::from_secs(120));
     assert_eq!((list_all_leaves(&mut cluster).len(), cluster.counters.migration_count), (1, 3));
 }
+
+#[test]
+fn test_leaf_with_a_small_item_before_a_large_one_splits_and_so_do_the_others() {
+    let mut cluster = Cluster::new();
+    cluster.map.settings.split_limits = SplitLimits { size_bytes: 16_000, write_rate: u32::MAX, read_rate: u32::MAX };
+    cluster.write_item(create_put(&create_key("large", 0), 0));
+    let mut write = create_put(&create_key("large", 1), 0);
+    let item = coppicedb_model::Item::from_json(&format!(r#"{{"text":{{"S":"{}"}}}}"#, "x".repeat(300_000))).unwrap();
+    write.action.kind = coppicedb_model::WriteKind::Put(item);
+    cluster.write_item(write);
+    cluster.run_for(Duration::from_secs(2));
+    (0..1_000).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    cluster.run_for(Duration::from_secs(2));
+    for leaf in list_all_leaves(&mut cluster) {
+        assert!(leaf.size_bytes <= 16_000 || leaf.item_count == 1, "leaf={leaf:?}");
+    }
+}
