@@ -6,8 +6,7 @@
 use crate::layout::{CHANGE_LOG, RecordKind};
 use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, MonotonicTime, Timestamp,
-    encode_into, take_stored,
+    BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -54,8 +53,9 @@ pub(crate) struct ChangeLog {
     /// `end.logged_bytes` as it is stored, or `None` if no record was appended since the last mark.
     saved_bytes: Option<u64>,
     max_size_bytes: u64,
-    /// When `state.archived` last advanced, or else the first maintenance of this leader.
-    archived_at: Option<MonotonicTime>,
+    /// The epoch, and the group's elapsed milliseconds when that began or when `state.archived` last advanced. It is
+    /// stored, because a leader hands off just when its disk fills.
+    archive_time: Option<(TableId, u64)>,
     /// The version of the last map that was passed to `find_backup_epoch`.
     checked_map_version: u64,
 }
@@ -73,11 +73,17 @@ fn delete_bundles(store: &mut dyn GroupStore, through: Timestamp) {
 impl ChangeLog {
     pub fn load(store: &mut dyn GroupStore, max_size_bytes: u64) -> Self {
         let state = RecordKind::ChangeLog.load_records(store).pop().unwrap_or_default();
-        Self { state, saved_bytes: None, max_size_bytes, archived_at: None, checked_map_version: 0 }
+        let archive_time = RecordKind::ArchiveTime.load_records(store).pop();
+        Self { state, saved_bytes: None, max_size_bytes, archive_time, checked_map_version: 0 }
     }
 
     fn save(&self, store: &mut dyn GroupStore) {
         RecordKind::ChangeLog.put_record(store, &[], &self.state);
+    }
+
+    fn save_archive_time(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64) {
+        let archive_time = self.archive_time.insert((self.state.end.epoch, elapsed_ms));
+        RecordKind::ArchiveTime.put_record(store, &[], archive_time);
     }
 
     pub fn is_logging(&self) -> bool {
@@ -137,13 +143,17 @@ impl ChangeLog {
 
     /// Frees the log if its backup has stopped, and drops its records if they exceed their limit, or if the disk is full
     /// and they are not being archived.
-    pub fn free_stopped_or_oversized_log(&mut self, store: &mut dyn GroupStore, now: MonotonicTime, map: &ClusterMap) {
-        let is_stalled = now - *self.archived_at.get_or_insert(now) >= ARCHIVING_TIMEOUT;
+    pub fn free_stopped_or_oversized_log(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64, map: &ClusterMap) {
+        if !self.state.is_logging {
+            return;
+        }
+        let Some((_, archived_ms)) = self.archive_time.filter(|(epoch, _)| *epoch == self.state.end.epoch) else {
+            return self.save_archive_time(store, elapsed_ms);
+        };
+        let is_stalled = Duration::from_millis(elapsed_ms.saturating_sub(archived_ms)) >= ARCHIVING_TIMEOUT;
         let state = &mut self.state;
         let size_bytes = state.end.logged_bytes - state.freed_bytes;
-        if !state.is_logging {
-            return;
-        } else if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) {
+        if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) {
             state.is_logging = false;
         } else if size_bytes > self.max_size_bytes
             || (size_bytes > MAX_UNSAVED_BYTES && is_stalled && store.is_disk_full())
@@ -208,7 +218,7 @@ impl ChangeLog {
     pub fn mark_end(
         &mut self,
         store: &mut dyn GroupStore,
-        now: MonotonicTime,
+        elapsed_ms: u64,
         archived: Option<LogPosition>,
         sequence: Timestamp,
     ) -> Option<(LogPosition, Timestamp)> {
@@ -221,12 +231,13 @@ impl ChangeLog {
             delete_bundles(store, archived.sequence);
             state.freed_bytes = archived.logged_bytes;
         }
-        if archived.sequence > state.archived.sequence {
-            self.archived_at = Some(now);
-        }
+        let has_advanced = archived.sequence > state.archived.sequence;
         state.archived = archived;
         state.departures.retain(|departure| departure.sequence > archived.sequence);
         state.end.sequence = sequence;
+        if has_advanced {
+            self.save_archive_time(store, elapsed_ms);
+        }
         self.saved_bytes = None;
         self.save(store);
         let resolved = self.state.departures.iter().map(|departure| departure.resolved).fold(sequence, Ord::min);

@@ -37,6 +37,7 @@ pub(crate) enum RecordKind {
     RetriedWrite = 7,
     IntentClock = 8,
     IntentClockEpoch = 9,
+    ArchiveTime = 10,
     ChangeLog = 16,
     WriteDate = 17,
 }

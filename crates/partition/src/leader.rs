@@ -130,7 +130,8 @@ impl PartitionLeader {
         context.counters.relogged_intent_count +=
             self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
         self.drop_deleted_tables(context);
-        self.change_log.free_stopped_or_oversized_log(context.store, context.now, context.map);
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        self.change_log.free_stopped_or_oversized_log(context.store, elapsed_ms, context.map);
         self.records.expire_records(context, &mut self.state);
     }
 

@@ -13,6 +13,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 /// A group's store in memory, in which every write is committed at once.
 #[derive(Debug, Default)]
 pub struct MemoryGroupStore {
+    /// The result of [`GroupStore::is_disk_full`].
+    pub is_disk_full: bool,
     columns: [BTreeMap<Key, Bytes>; Column::COUNT as usize],
     write_index: LogIndex,
     term: Term,
@@ -98,6 +100,10 @@ impl GroupStore for MemoryGroupStore {
 
     fn is_batch_full(&self) -> bool {
         self.batch_bytes >= MAX_BATCH_BYTES
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.is_disk_full
     }
 
     fn get_last_entry_time(&self) -> Option<MonotonicTime> {

@@ -162,7 +162,8 @@ impl PartitionLeader {
             return None;
         }
         let sequence = self.state.issue_timestamp(context);
-        let (end, resolved) = self.change_log.mark_end(context.store, context.now, archived, sequence)?;
+        let elapsed_ms = self.state.get_elapsed_ms(context.now);
+        let (end, resolved) = self.change_log.mark_end(context.store, elapsed_ms, archived, sequence)?;
         let resolved =
             self.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
         Some(LogMark {

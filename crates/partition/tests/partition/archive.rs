@@ -125,3 +125,26 @@ fn test_later_write_of_another_group_has_a_higher_timestamp() {
     cluster.fail_over(OTHER);
     assert!(write_item(&mut cluster, &keys[1]) > earlier_timestamp, "known issue 129");
 }
+
+#[test]
+fn test_full_disk_drops_a_log_that_earlier_leaders_saw_stall() {
+    for is_archived in [false, true] {
+        let mut cluster = Cluster::new();
+        let mut archived = mark_log(&mut cluster, LogPosition::default()).end;
+        for second in 0..40 {
+            let end = mark_log(&mut cluster, archived).end;
+            if is_archived {
+                archived = end;
+            }
+            let write_count = if second == 39 { 10_000 } else { 1 };
+            (0..write_count).for_each(|gold| cluster.write_item(create_put(&create_key("player", 0), gold)));
+            if second % 10 == 9 {
+                cluster.fail_over(ROOT);
+            }
+            cluster.advance_time(Duration::from_millis(1_100));
+        }
+        cluster.fill_disk(ROOT);
+        cluster.advance_time(Duration::from_millis(200));
+        assert_eq!(mark_log(&mut cluster, archived).end.gap_count, u64::from(!is_archived));
+    }
+}

@@ -203,6 +203,10 @@ impl Cluster {
         self.calls.retain(|call| call.0 != group_id);
     }
 
+    pub fn fill_disk(&mut self, group_id: GroupId) {
+        self.groups.get_mut(&group_id).unwrap().0.is_disk_full = true;
+    }
+
     pub fn count_stored_items(&mut self, group_id: GroupId) -> usize {
         let mut item_count = 0;
         let store = &mut self.groups.get_mut(&group_id).unwrap().0;
