@@ -3,6 +3,7 @@
 //! Invariant: it changes no replica of the old cluster and no table that exists in the new one, so it can be repeated.
 
 mod directories;
+mod item_json;
 mod report;
 
 use crate::admin_client::{AdminClient, ClientOptions};
@@ -167,7 +168,7 @@ fn copy_items(salvage: &mut Salvage, client: &AdminClient) -> Result<BTreeMap<St
             {
                 return false;
             }
-            let request = format!(r#"{{"PutRequest":{{"Item":{}}}}}"#, item.to_json());
+            let request = format!(r#"{{"PutRequest":{{"Item":{}}}}}"#, item_json::format_item(&item));
             batch.size_bytes += request.len();
             batch.requests.push(request);
             item_counts.get_mut(&table.name).into_iter().for_each(|item_count| *item_count += 1);
