@@ -16,12 +16,16 @@ the next, so `checkpoint` is then the right one. A repeated write of `checkpoint
 
 **Tests.** `crates/rocksdb/tests/damage/checkpoint_crash.rs`, and `test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_checkpoint`.
 
+## Whether it failed that test
+
+The run of 1 in 18 left no directory, and 107 further runs of the old build passed, so this is shown for the mechanism and not for that run. The checkpoint metadata holds unapplied Raft entries, and so any document
+that a migration is copying. If the test picks that one, its flip lands in the metadata's block. About one kill in four also left `checkpoint.pending`. In directories of that test with such a kill, a flip of a document
+that the metadata held made the old build skip the store with that message in 12 of 12 stores, and the new build in 0 of 7.
+
 ## Two tests that depended on placement
 
-- That process test also expected two refusals of a salvage from one node, and missed them in 5 of 20 runs. They depend on whether the flipped bit is in a copy that a migration made obsolete, and on
-  whether an idle table shares its group with trades. Both refusals now have a directed test without trades, which also checks a table's name.
-- The test of flipped bits under load twice counted too few of its nine flips. A flip in an obsolete copy is the likely cause, and is not proven. It now keeps its table in one leaf, with the same assertions;
-  a move of that whole leaf could still fail it. A second test keeps the old workload, and checks the data and the replicas without that count.
+The test of that salvage, and the count of flipped bits under load, could damage a copy that a migration had made obsolete. Both checks now use a copy that is known to be live (`process/live_copies.rs`):
 
-The independent review found these replacements less strict than the old tests, and two gaps remain. No process test checks the refusal for a table of several leaves, or after a kill under load.
-None checks the count of damaged ranges in migrated leaves, where the minimum of repaired bytes is now one document. Both need a test that damages a copy which is known to be live.
+- On a stopped node, every copy of a document that neither the log nor the state has. After a kill under load, with documents in several leaves and groups, the salvage must refuse twice, and name
+  exactly the tables that it names without the damage, plus the documents. Idle tables in every group make the second refusal independent of where the trades are.
+- On a running node, every copy of a new document. If a leaf moves or a compaction runs meanwhile, the data is checked and the count is taken with nine further documents.

@@ -55,10 +55,13 @@ pub(crate) fn release_log_reserve(data_directory: &Path, budget: &DiskBudget) ->
     shrink_reserve(&file, compute_start_reserve_bytes(usage.total_bytes) / 2)
 }
 
-/// Gives the file its full size if there is ample space. Returns whether there is.
+/// Gives the file its full size if there is ample space. Returns whether it has that size.
 pub(crate) fn restore_reserve(data_directory: &Path, budget: &DiskBudget) -> io::Result<bool> {
     let (file, usage) = open_reserve(data_directory, budget)?;
     let full_size_bytes = compute_start_reserve_bytes(usage.total_bytes);
+    if file.metadata()?.len() >= full_size_bytes {
+        return Ok(true);
+    }
     let has_space = usage.free_bytes > 2 * full_size_bytes;
     if has_space {
         fallocate(&file, FallocateFlags::empty(), 0, full_size_bytes)?;

@@ -10,7 +10,7 @@ pub(crate) fn compute_usual_buffer_bytes(write_buffer_bytes: u64) -> u64 {
 /// Sizes and thresholds of a [`crate::Storage`]. Any of them can change between restarts.
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
-    /// Size of a log segment. Rounded up to a multiple of [`crate::BLOCK_BYTES`].
+    /// Size of a log segment. Rounded up to a multiple of [`crate::BLOCK_BYTES`], and to at least two.
     pub segment_bytes: u64,
     /// Size of the write buffer at which a checkpoint is due. A frozen buffer exists beside the active one.
     pub write_buffer_bytes: u64,

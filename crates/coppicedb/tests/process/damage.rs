@@ -4,6 +4,7 @@ use crate::bank::Bank;
 use crate::client::Client;
 use crate::harness::{Cluster, assert_private_entries, wait_until};
 use crate::live_copies::{damage_copies, list_copies, list_settled_tables};
+use coppicedb_storage::BLOCK_BYTES;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::fs;
@@ -85,7 +86,8 @@ pub fn find_paths(directory: &Path, pattern: &str) -> Vec<PathBuf> {
     paths
 }
 
-/// Flips two bits of the document `id` in each file whose name contains `pattern`. The log would correct one.
+/// Flips two bits of the document `id` in each file whose name contains `pattern`. In the log, whose parity would correct
+/// them, it also flips two in the next block.
 pub fn damage_document(data_directory: &Path, pattern: &str, id: usize) {
     // A compaction can move the document into a file that a pass has already read.
     wait_until("a file has the document", || damage_files(data_directory, pattern, &format!("<{id}><{id}>")) > 0);
@@ -100,7 +102,10 @@ fn damage_files(data_directory: &Path, pattern: &str, text: &str) -> usize {
         visited_paths.push(path.clone());
         let (Ok(contents), Ok(file)) = (fs::read(&path), fs::File::options().write(true).open(&path)) else { continue };
         if let Some(offset) = contents.windows(text.len()).position(|bytes| bytes == text.as_bytes()) {
-            file.write_all_at(&[b'<' ^ 3], offset as u64).unwrap();
+            let block_count = if path.extension().is_some_and(|extension| extension == "segment") { 2 } else { 1 };
+            for offset in (offset..contents.len()).step_by(BLOCK_BYTES).take(block_count) {
+                file.write_all_at(&[contents[offset] ^ 3], offset as u64).unwrap();
+            }
             file_count += 1;
         }
     }

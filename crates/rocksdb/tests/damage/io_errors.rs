@@ -250,20 +250,22 @@ fn test_one_read_of_the_log_that_returns_zeros_loses_no_record() {
 }
 
 #[test]
-fn test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame() {
-    for is_needed in [false, true] {
+fn test_unreadable_sectors_of_the_log_are_damage_only_in_two_blocks_of_a_needed_frame() {
+    for (is_needed, block_count) in [(false, 1), (true, 1), (true, 2)] {
         let fixture = create_log_fixture();
         let (path, record_offset) = find_record(&fixture, LOG_RECORDS[1]);
         let sector_offset = if is_needed { record_offset } else { path.metadata().unwrap().len() - 1 };
         let unreadable_path = path.clone();
         let handle_call = move |call: &Call| {
             let [_, _, size_bytes, offset, ..] = call.arguments;
-            (call.path == unreadable_path && (offset..offset + size_bytes).contains(&sector_offset)).then_some(IO_ERROR)
+            let is_hit =
+                (0..block_count).any(|index| (offset..offset + size_bytes).contains(&(sector_offset + index * 4_096)));
+            (call.path == unreadable_path && is_hit).then_some(IO_ERROR)
         };
         intercept_calls(libc::SYS_pread64, handle_call, || match fixture.open_storage() {
-            Err(error) => assert!(is_needed && matches!(error, OpenError::Damaged(_)), "error={error}"),
+            Err(error) => assert!(block_count == 2 && matches!(error, OpenError::Damaged(_)), "error={error}"),
             Ok(mut opened) => {
-                assert!(!is_needed && opened.recovery.records == LOG_RECORDS);
+                assert!(block_count == 1 && opened.recovery.records == LOG_RECORDS);
                 complete_checkpoint(&mut opened);
                 wait_until(&mut opened, |_| !path.exists());
             }

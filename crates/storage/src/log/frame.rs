@@ -1,4 +1,5 @@
-//! Encoding of one frame: a header, a slice of a batch of records, and padding to a block boundary.
+//! Encoding of one frame: a header, a slice of a batch of records, padding to a block boundary, and a parity
+//! block, from which any one other block can be reconstructed.
 
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -10,6 +11,26 @@ pub(super) const HEADER_BYTES: usize = 56;
 const MAX_CORRECTED_BYTES: usize = 128 << 10;
 const STARTS_BATCH: u32 = 1;
 const ENDS_BATCH: u32 = 2;
+/// Frames of format version 4 and earlier lack the parity block.
+const HAS_PARITY: u32 = 4;
+/// The XOR of all blocks of a frame has only this byte. With zero, the parity of one block would be a second header.
+const PARITY_SUM: u8 = 0xff;
+/// One block with the header, and the parity block.
+pub(super) const MIN_FRAME_BYTES: usize = 2 * BLOCK_BYTES;
+
+/// The damage that a read of a frame corrects.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Correction {
+    None,
+    /// Any change of one block.
+    Block,
+    /// That, or one flipped bit and any change of the padding.
+    BlockOrBit,
+}
+
+fn xor_bytes(output: &mut [u8], input: &[u8]) {
+    output.iter_mut().zip(input).for_each(|(output, input)| *output ^= input);
+}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct FrameHeader {
@@ -24,20 +45,28 @@ pub(super) struct FrameHeader {
     pub payload_bytes: usize,
     pub starts_batch: bool,
     pub ends_batch: bool,
+    pub has_parity: bool,
     /// Covers the other fields. Seeded with the disk identity, so a client's value cannot imitate a header.
     pub checksum: u64,
 }
 
 impl FrameHeader {
     pub fn get_frame_bytes(&self) -> usize {
+        self.get_data_bytes() + usize::from(self.has_parity) * BLOCK_BYTES
+    }
+
+    /// Returns the size without the parity block.
+    fn get_data_bytes(&self) -> usize {
         (HEADER_BYTES + self.payload_bytes).next_multiple_of(BLOCK_BYTES)
     }
 
     /// Sets the size and checksums, and returns the encoded frame.
     pub fn encode_frame<'a>(&mut self, disk_identity: u64, payload: &[u8], buffer: &'a mut AlignedBuffer) -> &'a [u8] {
         self.payload_bytes = payload.len();
+        self.has_parity = true;
         let frame = buffer.get_blocks(self.get_frame_bytes());
-        let (header, body) = frame.split_at_mut(HEADER_BYTES);
+        let (data, parity) = frame.split_at_mut(self.get_data_bytes());
+        let (header, body) = data.split_at_mut(HEADER_BYTES);
         body[..payload.len()].copy_from_slice(payload);
         body[payload.len()..].fill(0);
         self.body_checksum = xxh3_64_with_seed(body, 0);
@@ -47,9 +76,12 @@ impl FrameHeader {
             output.put_u64_le(field);
         }
         output.put_u32_le(self.payload_bytes as u32);
-        output.put_u32_le((u32::from(self.starts_batch) * STARTS_BATCH) | (u32::from(self.ends_batch) * ENDS_BATCH));
+        let flags = (u32::from(self.starts_batch) * STARTS_BATCH) | (u32::from(self.ends_batch) * ENDS_BATCH);
+        output.put_u32_le(flags | HAS_PARITY);
         self.checksum = xxh3_64_with_seed(fields, disk_identity);
         checksum.put_u64_le(self.checksum);
+        parity.fill(PARITY_SUM);
+        data.chunks(BLOCK_BYTES).for_each(|block| xor_bytes(parity, block));
         frame
     }
 
@@ -73,26 +105,71 @@ impl FrameHeader {
             payload_bytes,
             starts_batch: flags & STARTS_BATCH != 0,
             ends_batch: flags & ENDS_BATCH != 0,
+            has_parity: flags & HAS_PARITY != 0,
             checksum,
         })
     }
 
     /// Returns the payload of this header's frame, which starts `data`, if its checksum is valid.
     pub fn decode_payload<'a>(&self, data: &'a [u8]) -> Option<&'a [u8]> {
-        let body = data.get(HEADER_BYTES..self.get_frame_bytes())?;
+        let body = self.get_body(data)?;
         (xxh3_64_with_seed(body, 0) == self.body_checksum).then(|| &body[..self.payload_bytes])
     }
 
+    /// Returns `None` if the file ends within the frame, as after a write that found no space.
+    fn get_body<'a>(&self, data: &'a [u8]) -> Option<&'a [u8]> {
+        Some(&data.get(..self.get_frame_bytes())?[HEADER_BYTES..self.get_data_bytes()])
+    }
+
+    /// Returns the frame at the start of `data` whose header satisfies `is_expected`.
+    pub fn decode_frame(
+        disk_identity: u64,
+        data: &[u8],
+        correction: Correction,
+        is_expected: impl Fn(&Self) -> bool,
+    ) -> Option<(Self, Vec<u8>)> {
+        let (can_use_parity, can_flip_bit) = (correction != Correction::None, correction == Correction::BlockOrBit);
+        let header = (Self::decode(disk_identity, data).filter(&is_expected))
+            .or_else(|| can_use_parity.then(|| Self::reconstruct_header(disk_identity, data))?.filter(&is_expected))
+            .or_else(|| can_flip_bit.then(|| Self::correct_header(disk_identity, data))?.filter(&is_expected))?;
+        let payload = (header.decode_payload(data).map(<[u8]>::to_vec))
+            .or_else(|| can_use_parity.then(|| header.reconstruct_payload(data))?)
+            .or_else(|| can_flip_bit.then(|| header.correct_payload(data))?)?;
+        Some((header, payload))
+    }
+
+    /// Like [`Self::decode`], but ignores the first block. Each later one is tried as the parity block.
+    fn reconstruct_header(disk_identity: u64, data: &[u8]) -> Option<Self> {
+        let mut bytes = [PARITY_SUM; HEADER_BYTES];
+        data.chunks(BLOCK_BYTES).skip(1).find_map(|block| {
+            xor_bytes(&mut bytes, block);
+            Self::decode(disk_identity, &bytes)
+        })
+    }
+
+    /// Like [`Self::decode_payload`], but one block can have any contents. Each is tried as that one.
+    fn reconstruct_payload(&self, data: &[u8]) -> Option<Vec<u8>> {
+        let mut frame = data.get(..self.get_frame_bytes()).filter(|_| self.has_parity)?.to_vec();
+        let mut difference = [PARITY_SUM; BLOCK_BYTES];
+        frame.chunks(BLOCK_BYTES).for_each(|block| xor_bytes(&mut difference, block));
+        (0..self.get_data_bytes()).step_by(BLOCK_BYTES).find_map(|offset| {
+            xor_bytes(&mut frame[offset..], &difference);
+            let payload = self.decode_payload(&frame).map(<[u8]>::to_vec);
+            xor_bytes(&mut frame[offset..], &difference);
+            payload
+        })
+    }
+
     /// Like [`Self::decode`], but one bit of the header can be flipped.
-    pub fn correct_header(disk_identity: u64, data: &[u8]) -> Option<Self> {
+    fn correct_header(disk_identity: u64, data: &[u8]) -> Option<Self> {
         let mut header = data.get(..HEADER_BYTES)?.to_vec();
         correct_bit(&mut header, HEADER_BYTES, |header| Self::decode(disk_identity, header).is_some());
         Self::decode(disk_identity, &header)
     }
 
     /// Like [`Self::decode_payload`], but the padding can be destroyed, and one bit of the payload flipped.
-    pub fn correct_payload(&self, data: &[u8]) -> Option<Vec<u8>> {
-        let mut body = data.get(HEADER_BYTES..self.get_frame_bytes())?.to_vec();
+    fn correct_payload(&self, data: &[u8]) -> Option<Vec<u8>> {
+        let mut body = self.get_body(data)?.to_vec();
         body[self.payload_bytes..].fill(0);
         let max_bytes = if self.payload_bytes <= MAX_CORRECTED_BYTES { self.payload_bytes } else { 0 };
         correct_bit(&mut body, max_bytes, |body| xxh3_64_with_seed(body, 0) == self.body_checksum)

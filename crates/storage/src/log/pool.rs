@@ -7,7 +7,7 @@ use std::io;
 
 use parking_lot::Mutex;
 
-use super::frame::AlignedBuffer;
+use super::frame::{AlignedBuffer, MIN_FRAME_BYTES};
 use crate::{BLOCK_BYTES, File, FileSystem, StorageConfig, StorageError};
 
 /// Limit of the segments that are prewritten ahead of need.
@@ -39,9 +39,15 @@ pub(crate) struct SegmentPool {
 
 impl SegmentPool {
     pub fn new(file_system: Box<dyn FileSystem>, config: &StorageConfig) -> Self {
-        let segment_bytes = config.segment_bytes.clamp(1, 1 << 30).next_multiple_of(BLOCK_BYTES as u64);
+        let segment_bytes =
+            config.segment_bytes.clamp(MIN_FRAME_BYTES as u64, 1 << 30).next_multiple_of(BLOCK_BYTES as u64);
         let max_free_count = (config.checkpoint_log_bytes / segment_bytes) as usize + 2 * MAX_SPARE_COUNT;
         Self { file_system, segment_bytes, max_free_count, state: Mutex::default() }
+    }
+
+    /// Returns whether no frame fits into a segment at `offset`.
+    pub(super) fn is_segment_full(&self, offset: u64) -> bool {
+        offset + MIN_FRAME_BYTES as u64 > self.segment_bytes
     }
 
     /// Registers a file that recovery found as held by the log worker. Returns whether it has the full size.

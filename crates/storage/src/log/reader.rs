@@ -6,7 +6,7 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::frame::{AlignedBuffer, FrameHeader, HEADER_BYTES};
+use super::frame::{AlignedBuffer, Correction, FrameHeader, HEADER_BYTES};
 use super::pool::{describe_error, describe_sync_error};
 use super::{LogPosition, SegmentPool};
 use crate::marker::MarkedFrame;
@@ -101,43 +101,40 @@ impl<'a> LogReader<'a> {
         Ok(self.read_file(position.file_number, u64::MAX)?.get(position.offset as usize..).unwrap_or_default())
     }
 
-    /// Returns the valid frame that continues the chain at `end`. With `should_correct`, it can have damage that its
-    /// checksums locate.
-    pub fn read_next_frame(&mut self, end: LogPosition, should_correct: bool) -> Result<Option<Frame>, StorageError> {
-        let disk_identity = self.disk_identity;
-        let decode_header = if should_correct { FrameHeader::correct_header } else { FrameHeader::decode };
+    /// Returns the frame that continues the chain at `end`, if it is valid after `correction`.
+    pub fn read_next_frame(&mut self, end: LogPosition, correction: Correction) -> Result<Option<Frame>, StorageError> {
         let mut file_numbers = self.files_by_previous_checksum.get(&end.checksum).cloned().unwrap_or_default();
-        if should_correct {
-            let is_next = |start: &[u8]| {
-                decode_header(disk_identity, start).is_some_and(|header| header.previous_checksum == end.checksum)
-            };
-            let damaged_starts =
-                self.first_headers.iter().filter(|(_, (start, header))| header.is_none() && is_next(start));
+        if correction != Correction::None {
+            let damaged_starts = self.first_headers.iter().filter(|(_, (_, header))| header.is_none());
             file_numbers.extend(damaged_starts.map(|(file_number, _)| file_number));
         }
-        // The frame after a truncation wins over one that was unreadable then.
-        file_numbers.sort_by_key(|file_number| {
-            Reverse(decode_header(disk_identity, &self.first_headers[file_number].0).map(|header| header.frame_number))
-        });
-        let segment_starts = file_numbers.into_iter().map(|file_number| LogPosition { file_number, offset: 0, ..end });
-        for (position, is_segment_start) in segment_starts.map(|start| (start, true)).chain([(end, false)]) {
-            let data = self.read_from(&position)?;
-            // The first frame after a truncation skips numbers.
-            let is_next = |header: &FrameHeader| {
-                header.previous_checksum == end.checksum
-                    && (is_segment_start || header.frame_number == end.frame_number)
-            };
-            let Some(header) = decode_header(disk_identity, data).filter(is_next) else { continue };
-            let payload = match should_correct {
-                true => header.correct_payload(data).map(Bytes::from),
-                false => header.decode_payload(data).map(Bytes::copy_from_slice),
-            };
-            if let Some(payload) = payload {
-                let position = LogPosition { frame_number: header.frame_number, ..position };
-                return Ok(Some(Frame { position, header, payload }));
-            }
+        let mut frames = Vec::new();
+        for file_number in file_numbers {
+            frames.extend(self.read_frame(LogPosition { file_number, offset: 0, ..end }, correction, None)?);
         }
-        Ok(None)
+        // The first frame after a truncation skips numbers, and wins over one that was unreadable then.
+        match frames.into_iter().min_by_key(|frame| Reverse(frame.header.frame_number)) {
+            None => self.read_frame(end, correction, Some(end.frame_number)),
+            frame => Ok(frame),
+        }
+    }
+
+    /// Returns the frame at `position` if it follows that position's checksum, and has `expected_number`.
+    fn read_frame(
+        &mut self,
+        position: LogPosition,
+        correction: Correction,
+        expected_number: Option<u64>,
+    ) -> Result<Option<Frame>, StorageError> {
+        let is_next = |header: &FrameHeader| {
+            header.previous_checksum == position.checksum
+                && expected_number.is_none_or(|number| header.frame_number == number)
+        };
+        let frame = FrameHeader::decode_frame(self.disk_identity, self.read_from(&position)?, correction, is_next);
+        Ok(frame.map(|(header, payload)| {
+            let position = LogPosition { frame_number: header.frame_number, ..position };
+            Frame { position, header, payload: payload.into() }
+        }))
     }
 
     /// Returns the frames that were written after the frame that is missing at `end` was synced.
@@ -166,7 +163,8 @@ impl<'a> LogReader<'a> {
     pub fn is_next_frame_unreadable(&self, end: &LogPosition) -> bool {
         let segment_bytes = self.pool.segment_bytes;
         // Otherwise only a new process leaves the segment, and its first frame has no records.
-        let can_leave_segment = end.offset >= segment_bytes || self.files.get(&end.file_number) != Some(&segment_bytes);
+        let can_leave_segment =
+            self.pool.is_segment_full(end.offset) || self.files.get(&end.file_number) != Some(&segment_bytes);
         self.unreadable_files.iter().any(|(&file_number, indexes)| {
             (indexes.contains(&0) && (can_leave_segment || indexes.len() > 1))
                 || (file_number == end.file_number && indexes.contains(&(end.offset as usize / BLOCK_BYTES)))

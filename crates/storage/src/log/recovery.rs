@@ -4,7 +4,7 @@
 //! checksum identifies it. Where the chain ends, a header with a higher number or the restart marker proves that the
 //! missing frame had been synced, which is damage, and so is an unreadable block in its position. Otherwise
 //! the missing frame is a torn tail. Either verdict takes two
-//! reads. A damaged frame is corrected if its checksums locate the damage.
+//! reads. A damaged frame is corrected if its parity or its checksums locate the damage.
 //!
 //! A damaged log continues in a new segment, with a number above those of all frames after the damage.
 
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::{Buf, Bytes};
 
-use super::frame::FrameHeader;
+use super::frame::{Correction, FrameHeader};
 use super::reader::{Frame, LogReader, Successors};
 use super::{LogPosition, Segment, SegmentPool};
 use crate::OpenError;
@@ -94,10 +94,15 @@ pub(crate) fn recover_log(
     let mut previous_end = None;
     loop {
         reader.reload_files()?;
-        while let Some(frame) = reader.read_next_frame(log.end, false)? {
+        while let Some(frame) = reader.read_next_frame(log.end, Correction::None)? {
             log.append_frame(checkpoint, frame, &mut batch_parts)?;
         }
         if previous_end.replace(log.end) != Some(log.end) {
+            continue;
+        }
+        // This needs no proof of a sync: a torn frame that its parity completes equals one that was written in full.
+        if let Some(frame) = reader.read_next_frame(log.end, Correction::Block)? {
+            log.append_corrected_frame(checkpoint, frame, &mut batch_parts)?;
             continue;
         }
         let successors = reader.find_successors(&log.end)?;
@@ -105,7 +110,7 @@ pub(crate) fn recover_log(
             (Some((last_number, _)), _) => last_number + 1,
             (None, Some(frame)) if frame.is_empty && frame.next_frame_number == log.end.frame_number + 1 => {
                 // Its loss costs only a rejoin.
-                let Some(frame) = reader.read_next_frame(log.end, true)? else { break };
+                let Some(frame) = reader.read_next_frame(log.end, Correction::BlockOrBit)? else { break };
                 frame.header.frame_number + 1
             }
             (None, Some(frame)) if reader.has_synced_remains(&log.end, frame)? => frame.next_frame_number,
@@ -113,14 +118,12 @@ pub(crate) fn recover_log(
             (None, _) if reader.is_next_frame_unreadable(&log.end) => log.end.frame_number + 1,
             (None, _) => break,
         };
-        let Some(frame) = reader.read_next_frame(log.end, true)? else {
+        let Some(frame) = reader.read_next_frame(log.end, Correction::BlockOrBit)? else {
             log.skip_successors(checkpoint, successors, synced_end)?;
             log.end.frame_number += if reader.unreadable_files.is_empty() { 0 } else { MAX_UNREADABLE_FRAME_COUNT };
             break;
         };
-        tracing::error!(frame_number = frame.header.frame_number, "corrected a damaged frame of the log");
-        log.corrected_frame_count += 1;
-        log.append_frame(checkpoint, frame, &mut batch_parts)?;
+        log.append_corrected_frame(checkpoint, frame, &mut batch_parts)?;
     }
     if log.end.sequence < checkpoint.sequence {
         let end = log.end.sequence.0;
@@ -145,6 +148,17 @@ pub(crate) fn recover_log(
 }
 
 impl RecoveredLog {
+    fn append_corrected_frame(
+        &mut self,
+        checkpoint: &CheckpointMetadata,
+        frame: Frame,
+        batch_parts: &mut Vec<Bytes>,
+    ) -> Result<(), OpenError> {
+        tracing::error!(frame_number = frame.header.frame_number, "corrected a damaged or torn frame of the log");
+        self.corrected_frame_count += 1;
+        self.append_frame(checkpoint, frame, batch_parts)
+    }
+
     /// Adds the next frame. `batch_parts` holds the payloads of the incomplete batch.
     fn append_frame(
         &mut self,

@@ -11,7 +11,7 @@ use super::pool::{describe_error, describe_sync_error};
 use super::{LogPosition, MAX_RECORD_BYTES, Segment, SegmentPool};
 use crate::marker::RestartMarker;
 use crate::storage::EventKind;
-use crate::{CheckpointId, File, LogSequence, StorageError, StorageEvent};
+use crate::{BLOCK_BYTES, CheckpointId, File, LogSequence, StorageError, StorageEvent};
 
 /// One batch of records for the [`LogWorker`].
 #[derive(Default)]
@@ -83,7 +83,8 @@ impl LogWorker {
             file: None,
             progress,
             buffer: AlignedBuffer::default(),
-            has_released_reserve: false,
+            // The start can have taken a part of it.
+            has_released_reserve: true,
         }
     }
 
@@ -119,7 +120,7 @@ impl LogWorker {
         loop {
             self.select_segment()?;
             let position = &mut self.progress.position;
-            let capacity_bytes = (self.pool.segment_bytes - position.offset) as usize - HEADER_BYTES;
+            let capacity_bytes = (self.pool.segment_bytes - position.offset) as usize - HEADER_BYTES - BLOCK_BYTES;
             let (payload, rest) = remaining.split_at(remaining.len().min(capacity_bytes));
             let mut header = FrameHeader {
                 frame_number: position.frame_number,
@@ -155,7 +156,7 @@ impl LogWorker {
     /// Leaves a full segment, and leaves a growing file as soon as a prewritten one exists, which syncs faster.
     fn select_segment(&mut self) -> Result<(), StorageError> {
         let position = &mut self.progress.position;
-        let is_full = position.offset == self.pool.segment_bytes;
+        let is_full = self.pool.is_segment_full(position.offset);
         if let Some(segment) = self.segments.back_mut().filter(|_| self.file.is_some()) {
             if segment.is_prewritten && !is_full {
                 return Ok(());

@@ -47,9 +47,9 @@ impl MemoryFile {
 
     pub fn damage_contents(&mut self, pattern: &[u8]) -> usize {
         let mut damaged_count = 0;
-        for block in &mut self.blocks {
-            while let Some(offset) = block.windows(pattern.len()).position(|bytes| bytes == pattern) {
-                Arc::make_mut(block)[offset] ^= 3;
+        for index in 0..self.blocks.len() {
+            while let Some(offset) = self.blocks[index].windows(pattern.len()).position(|bytes| bytes == pattern) {
+                self.damage_blocks(index, offset, 3);
                 damaged_count += 1;
             }
         }
@@ -57,11 +57,19 @@ impl MemoryFile {
     }
 
     pub fn flip_bit(&mut self, rng: &mut fastrand::Rng) {
-        if let Some(block) = rng.choice(&mut self.blocks) {
+        if let Some(index) = rng.choice(0..self.blocks.len()) {
             // Half of the flips hit the start of the block, where a frame header can be.
             let limit = if rng.bool() { 64 } else { BLOCK_BYTES };
+            let offset = rng.usize(..limit);
             // Recovery corrects a single bit, so half of the flips take a second one along.
-            Arc::make_mut(block)[rng.usize(..limit)] ^= rng.choice([1u8, 3]).unwrap_or(1).rotate_left(rng.u32(..8));
+            self.damage_blocks(index, offset, rng.choice([1u8, 3]).unwrap_or(1).rotate_left(rng.u32(..8)));
+        }
+    }
+
+    /// Inverts the bits of `mask` in one byte. Several bits are also inverted in the next block, which defeats the parity.
+    fn damage_blocks(&mut self, index: usize, offset: usize, mask: u8) {
+        for block in self.blocks[index..].iter_mut().take(mask.count_ones() as usize) {
+            Arc::make_mut(block)[offset] ^= mask;
         }
     }
 }

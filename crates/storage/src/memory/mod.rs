@@ -149,12 +149,13 @@ impl MemoryDisk {
         self.0.lock().get_used_bytes()
     }
 
-    /// Inverts two bits of each occurrence of `pattern` within a block of the log's files. Returns their number.
+    /// Inverts two bits of each occurrence of `pattern` within a block of the log's files, and of the next block.
+    /// Returns their number.
     pub fn damage_log_contents(&self, pattern: &[u8]) -> usize {
         self.0.lock().image.files.values_mut().map(|file| file.damage_contents(pattern)).sum()
     }
 
-    /// Inverts one or two adjacent bits of the log's files. They can be in a block that recovery does not need.
+    /// Inverts one bit of the log's files, or two in each of two blocks. They can be in a block that recovery does not need.
     pub fn flip_log_bit(&self) {
         let state = &mut *self.0.lock();
         if let Some(file) = state.rng.choice(state.image.files.values_mut()) {

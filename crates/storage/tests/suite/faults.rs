@@ -279,7 +279,8 @@ fn test_log_with_random_damage_is_refused_or_yields_a_prefix() {
 fn test_blocked_log_takes_the_reserve_and_restores_it_later() {
     let disk = MemoryDisk::new(1);
     let mut opened = open_storage(&disk);
-    disk.keep_reserve(64 << 10);
+    // That is 16 frames.
+    disk.keep_reserve(128 << 10);
     disk.set_capacity(disk.get_used_bytes());
     for _ in 0..20 {
         opened.storage.append_record(|output| output.push(1));
@@ -291,5 +292,17 @@ fn test_blocked_log_takes_the_reserve_and_restores_it_later() {
     disk.set_capacity(1 << 30);
     opened.storage.handle_tick();
     sync_record(&mut opened, b"record");
-    assert!(disk.get_used_bytes() >= used_bytes + (64 << 10));
+    assert!(disk.get_used_bytes() >= used_bytes + (128 << 10));
+}
+
+#[test]
+fn test_reserve_that_the_start_has_taken_is_restored_without_a_restart() {
+    let disk = MemoryDisk::new(1);
+    disk.keep_reserve(64 << 10);
+    disk.release_reserve().unwrap();
+    let mut opened = open_storage(&disk);
+    sync_record(&mut opened, b"record");
+    let used_bytes = disk.get_used_bytes();
+    disk.release_reserve().unwrap();
+    assert_eq!(used_bytes - disk.get_used_bytes(), 64 << 10);
 }

@@ -15,16 +15,29 @@ fn write_records(seed: u64) -> (MemoryDisk, Opened) {
     (disk, opened)
 }
 
-/// Passes the frame that holds `record` to `damage`.
-fn damage_frame(disk: &MemoryDisk, record: &[u8], damage: impl Fn(&mut [u8])) {
+/// Passes `block_count` blocks to `damage`, from the one of each segment that satisfies `is_first`.
+fn damage_blocks_from(
+    disk: &MemoryDisk,
+    is_first: impl Fn(&[u8]) -> bool,
+    block_count: usize,
+    damage: impl Fn(&mut [u8]),
+) {
     for (file_number, size_bytes) in disk.list_files().unwrap() {
         let mut file = disk.open_file(file_number).unwrap();
         let mut contents = vec![0; size_bytes as usize];
         file.read_at(0, &mut contents).unwrap();
-        let has_record = |block: &&mut [u8]| block.windows(record.len()).any(|bytes| bytes == record);
-        contents.chunks_mut(BLOCK_BYTES).filter(has_record).for_each(&damage);
+        contents.chunks_mut(BLOCK_BYTES).skip_while(|block| !is_first(block)).take(block_count).for_each(&damage);
         file.write_at(0, &contents).and_then(|()| file.sync_data()).unwrap();
     }
+}
+
+/// Passes both blocks of the frame that holds `record` to `damage`, so that its parity is of no use.
+fn damage_frame(disk: &MemoryDisk, record: &[u8], damage: impl Fn(&mut [u8])) {
+    damage_blocks_from(disk, |block| has_bytes(block, record), 2, damage);
+}
+
+fn has_bytes(block: &[u8], pattern: &[u8]) -> bool {
+    block.windows(pattern.len()).any(|bytes| bytes == pattern)
 }
 
 fn is_reported_as_damaged(disk: &MemoryDisk) -> bool {
@@ -49,6 +62,31 @@ fn test_flipped_bit_of_any_frame_is_corrected_at_every_start() {
             assert_eq!(storage.get_statistics().damaged_range_count, 1);
         }
     }
+}
+
+#[test]
+fn test_any_destroyed_block_of_the_log_loses_no_record_also_after_a_reboot() {
+    // The frames have one to three blocks of data, and one batch crosses segments.
+    let records = [10, 5_000, 20_000, 9_000, 10]
+        .map(|size_bytes| Vec::from_iter((0..size_bytes).map(|index| (index % 251) as u8)));
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    records.iter().for_each(|record| sync_record(&mut opened, record));
+    let mut corrected_count = 0;
+    for (file_number, size_bytes) in disk.list_files().unwrap() {
+        for (offset, byte) in (0..size_bytes).step_by(BLOCK_BYTES).flat_map(|offset| [(offset, 0), (offset, 0xab)]) {
+            let disk = disk.copy_machine();
+            disk.reboot();
+            let mut file = disk.open_file(file_number).unwrap();
+            file.write_at(offset, &[byte; BLOCK_BYTES]).and_then(|()| file.sync_data()).unwrap();
+            let mut opened = open_storage(&disk);
+            assert!(opened.recovery.records == records, "file_number={file_number}, offset={offset}");
+            corrected_count += opened.storage.get_statistics().damaged_range_count;
+            sync_record(&mut opened, b"later record");
+            assert_eq!(open_storage(&disk).recovery.records.len(), records.len() + 1);
+        }
+    }
+    assert!(corrected_count >= 20, "corrected_count={corrected_count}");
 }
 
 #[test]
@@ -87,15 +125,10 @@ fn test_frame_that_is_destroyed_right_after_its_sync_and_a_reboot_is_reported() 
 #[test]
 fn test_destroyed_empty_last_frame_is_no_damage() {
     let (disk, mut opened) = write_records(1);
-    let count_frames = |opened: &Opened| opened.storage.get_statistics().sync_count;
     run_ticks(&mut opened, 10);
     // A frame starts with its number.
-    let frame_number = (count_frames(&opened) - 1).to_le_bytes();
-    damage_frame(&disk, &frame_number, |frame| {
-        if frame.starts_with(&frame_number) {
-            frame[16..48].fill(0xab);
-        }
-    });
+    let frame_number = (opened.storage.get_statistics().sync_count - 1).to_le_bytes();
+    damage_blocks_from(&disk, |block| block.starts_with(&frame_number), 2, |block| block[16..48].fill(0xab));
     let recovery = open_storage(&disk).recovery;
     assert!(recovery.records == RECORDS && !recovery.is_current);
 }

@@ -59,7 +59,7 @@ impl Machine {
 
     pub fn start_process(&mut self, rng: &mut fastrand::Rng, config: ReplicaConfig, now: MonotonicTime) {
         let storage_config = StorageConfig {
-            segment_bytes: 64 << 10,
+            segment_bytes: 128 << 10,
             write_buffer_bytes: rng.u64(16 << 10..64 << 10),
             checkpoint_log_bytes: rng.u64(256 << 10..4 << 20),
             ..StorageConfig::from_memory_budget(8 << 20)
