@@ -73,6 +73,7 @@ impl Node {
             &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
         );
         self.host.allow_leading_alone(self.agent.can_lead_alone());
+        self.host.set_placement_time(self.agent.get_map_time());
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message, needs_reply } => {

@@ -286,7 +286,8 @@ impl Agent {
             Operation::Change { group_id, message, response } => finish_change(group_id, message, response),
             // A group's log can name a voter that joined after every surviving node had last stored its map.
             Operation::Probe { node_id, descriptions, .. }
-                if !self.get_map().nodes.contains_key(&node_id) && is_awaited(&descriptions, node_id) =>
+                if !self.get_map().nodes.contains_key(&node_id)
+                    && (is_awaited(&descriptions, node_id) || self.copy.removed_nodes.contains(&node_id)) =>
             {
                 self.start_removal(node_id, vec![node_id], &descriptions)
             }

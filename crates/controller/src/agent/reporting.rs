@@ -83,6 +83,11 @@ impl Agent {
         }
     }
 
+    /// Returns when the controller last brought the map up to date, or the start of time if it has not.
+    pub fn get_map_time(&self) -> MonotonicTime {
+        self.reporting.last_update.map(|(received_at, _)| received_at).unwrap_or_default()
+    }
+
     fn get_recent_update(&self, now: MonotonicTime) -> Option<bool> {
         let (received_at, is_fully_replicated) = self.reporting.last_update?;
         (now - received_at < get_down_timeout(self.get_map()) / 2).then_some(is_fully_replicated)

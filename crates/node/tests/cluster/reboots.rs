@@ -47,12 +47,8 @@ fn test_awaited_node_that_answers_without_its_replicas_can_be_removed() {
     table.assert_values(&mut cluster, 0, 0..8, 1);
 }
 
-#[test]
-fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
-    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
-    let table = Table::create_table(&mut cluster);
-    table.put_items(&mut cluster, 0, 0..8, 1);
-    // A large map is stored rarely.
+/// Makes the map so large that it is stored at most every 4 s.
+fn enlarge_map(cluster: &mut Cluster, table: &Table) {
     for index in 0..1_000 {
         let request = CatalogRequest::Create {
             name: format!("table{index}"),
@@ -64,13 +60,56 @@ fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
         cluster.execute_request(0, ClientRequest::Catalog(request)).unwrap();
     }
     cluster.advance_time(10 * SECOND);
+}
+
+/// Changes the map, so that each node stores it now and not again for a while.
+fn store_map(cluster: &mut Cluster) {
+    let limits =
+        AdminRequest::SetLimits { table: TABLE_NAME.into(), size_bytes: None, write_rate: Some(99), read_rate: None };
+    cluster.execute_admin_request(0, limits).unwrap();
+}
+
+#[test]
+fn test_leader_with_an_outdated_map_keeps_the_third_replica() {
+    (0..4).for_each(restart_with_outdated_maps);
+}
+
+fn restart_with_outdated_maps(seed: u64) {
+    let mut cluster = Cluster::bootstrap_cluster(2, seed, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    enlarge_map(&mut cluster, &table);
+    store_map(&mut cluster);
+    cluster.add_node();
+    cluster.wait_for_replication();
+    let group_ids = cluster.get_node(2).get_replica_host().list_groups();
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| cluster.start_node(index));
+    // After this partition the groups elect their leaders at different times, some before the controller.
+    cluster.isolate_node(0);
+    cluster.advance_time(3 * SECOND);
+    cluster.queued_frames.clear();
+    cluster.heal_network();
+    assert_eq!(cluster.get_node(0).get_map().nodes.len(), 2);
+    for _ in 0..5_000 {
+        cluster.advance_time(Duration::from_millis(1));
+        for &group_id in &group_ids {
+            let status = cluster.get_node(0).get_replica_host().get_status(group_id).unwrap();
+            assert_eq!(status.voters.len(), 3, "group_id={group_id}, status={status:?}");
+        }
+    }
+}
+
+#[test]
+fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    enlarge_map(&mut cluster, &table);
     let old_node_id = cluster.get_node(2).get_node_id();
     cluster.crash_node(2);
     cluster.disks[2].restore_image(&Default::default());
     cluster.advance_time(10 * SECOND);
-    let limits =
-        AdminRequest::SetLimits { table: TABLE_NAME.into(), size_bytes: None, write_rate: Some(99), read_rate: None };
-    cluster.execute_admin_request(0, limits).unwrap();
+    store_map(&mut cluster);
     cluster.start_node(2);
     cluster.wait_for_replication();
     let node_id = cluster.get_node(2).get_node_id();
@@ -82,7 +121,7 @@ fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
 
     let result = cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id: NodeId(node_id.0 + 1) });
     assert!(matches!(result, Err(AdminError::NotFound(_))), "result={result:?}");
-    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    (0..2).for_each(|index| _ = cluster.execute_admin_request(index, AdminRequest::RemoveNode { node_id }).unwrap());
     (0..2).for_each(|index| reboot_node(&mut cluster, index));
     cluster.advance_time(5 * SECOND);
     // The stored placements still name the id that the node had before it was emptied.

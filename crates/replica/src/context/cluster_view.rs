@@ -1,7 +1,7 @@
 //! What the control plane has told the replicas about the cluster. None of it is stored.
 
 use crate::identity::{Configuration, ReplicaId};
-use coppicedb_protocol::{ClusterMap, Degradation, GroupId, NodeId, NodeRecord};
+use coppicedb_protocol::{ClusterMap, Degradation, GroupId, MonotonicTime, NodeId, NodeRecord};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,6 +28,8 @@ pub(crate) struct LeaderRank {
 #[derive(Default)]
 pub(crate) struct ClusterView {
     pub placements: FxHashMap<GroupId, Vec<NodeId>>,
+    /// When `placements` were last known to be current, or `None` if they always are.
+    pub confirmed_at: Option<MonotonicTime>,
     pub removed_nodes: BTreeSet<NodeId>,
     /// The shards of this process. A restore rolls them back together.
     pub local_nodes: BTreeSet<NodeId>,

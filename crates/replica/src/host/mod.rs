@@ -250,6 +250,11 @@ impl ReplicaHost {
         self.context.can_lead_alone = is_allowed;
     }
 
+    /// Sets when the placements were last known to be current. By default they always are.
+    pub fn set_placement_time(&mut self, time: MonotonicTime) {
+        self.context.cluster.confirmed_at = Some(time);
+    }
+
     /// Hands off every leadership, and declines new ones.
     pub fn begin_shutdown(&mut self) {
         self.context.is_shutting_down = true;

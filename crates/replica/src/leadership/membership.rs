@@ -88,7 +88,7 @@ impl Leadership {
     }
 
     /// Returns the step towards the first of `changes` that leaves a quorum of live voters and keeps the group's fault
-    /// tolerance. It gives up that tolerance only if waiting would not help.
+    /// tolerance. It gives up that tolerance only if waiting would not help, and the placement is known to be current.
     fn choose_step(
         &self,
         core: &Core,
@@ -118,6 +118,9 @@ impl Leadership {
         if is_safe(&first_step) {
             return Some(first_step);
         }
-        steps.find(is_safe).or_else(|| (!is_safe_removal_pending()).then_some(first_step))
+        // An earlier leader can have followed a newer map than this node has.
+        let is_placement_current =
+            context.cluster.confirmed_at.is_none_or(|time| time > self.started_at + context.config.election_timeout);
+        steps.find(is_safe).or_else(|| (is_placement_current && !is_safe_removal_pending()).then_some(first_step))
     }
 }

@@ -62,6 +62,7 @@ impl Member {
 
 pub(crate) struct Leadership {
     pub term: Term,
+    started_at: MonotonicTime,
     /// An entry of this term is applied, so the store holds every earlier write.
     pub is_serving: bool,
     pub overlay: Overlay,
@@ -98,6 +99,7 @@ impl Leadership {
     pub fn new(core: &Core, context: &mut Context) -> Self {
         let mut leadership = Self {
             term: core.raft.term,
+            started_at: context.now,
             is_serving: false,
             overlay: Overlay::default(),
             members: Vec::new(),

@@ -1,7 +1,7 @@
 //! Several moves in one group, whose ends share machines.
 
 use crate::harness::{Cluster, GROUP, SECOND};
-use coppicedb_protocol::{ClusterMap, NodeRecord};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeRecord};
 use coppicedb_replica::ReplicaConfig;
 
 const NODE_COUNT: usize = 6;
@@ -126,4 +126,15 @@ fn test_no_machine_is_a_quorum_while_one_of_two_voters_moves_within_its_machine(
         });
         cluster.verify_groups();
     }
+}
+
+#[test]
+fn test_group_gives_up_its_fault_tolerance_only_for_a_placement_that_is_known_to_be_current() {
+    let mut cluster = create_cluster();
+    cluster.get_host(0).set_placement_time(MonotonicTime::default());
+    cluster.set_placement(GROUP, vec![0, 1]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().voters.len(), 3);
+    cluster.get_host(0).set_placement_time(MonotonicTime::default() + 10 * SECOND);
+    cluster.wait_for_convergence();
 }
