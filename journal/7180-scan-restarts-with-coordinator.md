@@ -1,6 +1,6 @@
 # Bug 180: A base scan started again with each coordinator
 
-**Found by** a reading of the code, and confirmed in the simulator. If the controller's leader changed more often than a scan lasts, the backup never became restorable, or never dropped its old log.
+**Found by** a reading of the code, and the independent test of the operator's tools. If the controller's leader changed more often than a scan lasts, the backup never became restorable, or never dropped its old log.
 
 **Cause.** The results of the scan's tasks were only in the coordinator's memory.
 

@@ -106,23 +106,23 @@ impl HistoryGuard {
             if !foreign_names.is_empty() || change == NodeChange::NewDirectories {
                 let foreign_name = foreign_names.last();
                 tracing::warn!(foreign_name, "another history of this cluster has written to the backup, or still may");
-                if is_confirmed || (!self.is_verified && self.is_abandoned(host, backup, foreign_name).await?) {
+                if (is_confirmed || !self.is_verified) && self.is_abandoned(host, backup, foreign_name).await? {
                     // Disks that are older than their own chain may be from different moments.
                     let is_original = (is_confirmed && backup.has_other_writer)
                         || !foreign_names.iter().any(|name| name.contains(&backup.name));
                     start_new_chain(host, backup, is_original && is_log_continuous(host, backup).await?).await?;
-                    backup.is_unconfirmed = true;
+                    backup.is_unconfirmed = !is_confirmed;
                 } else {
                     backup.has_other_writer = true;
                 }
                 verdict = Verdict::Restart;
             } else {
                 backup.has_other_writer = false;
+                backup.is_unconfirmed &= !is_confirmed;
                 self.is_verified = true;
                 self.checked_number = self.checked_number.max(number);
                 self.own_names.retain(|name| parse_name_numbers(name).next() > Some(self.checked_number));
             }
-            backup.is_unconfirmed &= !is_confirmed;
             backup.checked_start_id = backup.start_id;
             backup.refresh_identities(host).await;
         }

@@ -13,11 +13,13 @@ use coppicedb_protocol::{
 };
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const HIDDEN_NAME_PREFIX: &str = "system:load:";
 /// The chunks that one task has in flight.
 const CHUNK_CONCURRENCY: usize = 4;
+/// A compaction or a move can free space within this time.
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The empty ranges that migrate at once.
 const PLACEMENT_CONCURRENCY: usize = 8;
 
@@ -78,11 +80,24 @@ pub(crate) async fn spread_table(host: &impl Host, table_id: TableId, max_part_c
     stream::iter(1..group_ids.len()).for_each_concurrent(PLACEMENT_CONCURRENCY, place_range).await;
 }
 
+/// Sends a `Load` or a `LoadTokens`. It fails for good if a disk stays full, since that refuses the clients' writes too,
+/// and only the end of the job frees its tables.
+pub(crate) async fn send_load(host: &impl Host, request: ArchiveRequest) -> Result<Option<ArchiveResponse>> {
+    for _ in 0..FULL_DISK_TIMEOUT.as_secs() {
+        match call_archive(host, None, request.clone()).await? {
+            Some(ArchiveResponse::DiskFull) => host.sleep(Duration::from_secs(1)).await,
+            response => return Ok(response),
+        }
+    }
+    let message = format!("a disk is still full after timeout={FULL_DISK_TIMEOUT:?}; free space or add nodes");
+    Err(BackupError::Permanent(message))
+}
+
 /// Stores `items`, which are in key order.
 pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item = (Key, Item)>) -> Result<()> {
     let load_chunk = async |mut items: Vec<(Key, Item)>| {
         while !items.is_empty() {
-            match call_archive(host, None, ArchiveRequest::Load(items.clone())).await? {
+            match send_load(host, ArchiveRequest::Load(items.clone())).await? {
                 Some(ArchiveResponse::Loaded { item_count }) => drop(items.drain(..item_count)),
                 Some(ArchiveResponse::DuplicateKey) => {
                     let message = "two different items have the same key; check the hash key and the sort key";

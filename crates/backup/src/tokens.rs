@@ -8,6 +8,7 @@
 use crate::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
 use crate::cluster::{call_archive, create_response_error, read_timestamp};
 use crate::job::Progress;
+use crate::loading::send_load;
 use crate::manifest::{ObjectNames, Point, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::Task;
@@ -78,7 +79,7 @@ pub(crate) async fn load_tokens(
     let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
     for mut tokens in divide_into_batches(tokens, chunk_bytes, |token| size_of_val(token) as u64) {
         while !tokens.is_empty() {
-            match call_archive(host, None, ArchiveRequest::LoadTokens { tokens: tokens.clone(), source_time }).await? {
+            match send_load(host, ArchiveRequest::LoadTokens { tokens: tokens.clone(), source_time }).await? {
                 Some(ArchiveResponse::Loaded { item_count }) => drop(tokens.drain(..item_count)),
                 _ => return Err(create_response_error()),
             }

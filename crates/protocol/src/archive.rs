@@ -192,6 +192,8 @@ pub enum ArchiveResponse {
     },
     /// An item differs from the one that its key already has.
     DuplicateKey,
+    /// Nothing is loaded, because a disk that the group needs is full.
+    DiskFull,
     /// See [`LogMark::map_version`].
     Done {
         map_version: u64,

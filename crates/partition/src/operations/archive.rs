@@ -120,6 +120,9 @@ impl PartitionLeader {
             ArchiveRequest::ReadPage { epoch, range } => {
                 self.read_base_page(context, *epoch, range)?.map(ArchiveResponse::Page)
             }
+            ArchiveRequest::Load(_) | ArchiveRequest::LoadTokens { .. } if context.store.is_disk_full() => {
+                Some(ArchiveResponse::DiskFull)
+            }
             ArchiveRequest::Load(items) => self.load_items(context, items)?,
             &ArchiveRequest::ReadTokens { epoch, first_sequence } => self.join_epoch(context, epoch).then(|| {
                 let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), context.clock.get_latest());

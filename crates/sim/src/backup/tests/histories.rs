@@ -1,7 +1,7 @@
 //! Clusters whose disks were rolled back or copied while a backup ran.
 
 use super::*;
-use futures::future::select;
+use futures::{FutureExt, future::select};
 
 impl BackupCheck {
     fn list_manifests(&self) -> Vec<String> {
@@ -139,5 +139,18 @@ fn test_restart_of_the_same_directories_starts_no_new_history() {
         check.restart_cluster(|| ()).await;
         ensure!(!check.wait_until_archived().await?.is_unconfirmed);
         Ok(())
+    });
+}
+
+#[test]
+fn test_start_does_not_take_the_backup_from_a_cluster_that_is_writing_it() {
+    run_test(async |check| {
+        let start_copy = async {
+            check.restart_cluster(|| check.host.address_suffix.set("-copy")).await;
+            check.check_paused("may be a copy").await?;
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.check_paused("another cluster writes").await
+        };
+        select(std::pin::pin!(start_copy), std::pin::pin!(check.extend_chain().map(Ok))).await.factor_first().0
     });
 }

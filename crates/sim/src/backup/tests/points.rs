@@ -241,3 +241,20 @@ fn test_scan_ends_although_no_coordinator_lasts_as_long() {
         check.check_restored_items(None, &[1]).await.map(drop)
     });
 }
+
+#[test]
+fn test_restore_that_meets_full_disks_fails_soon_and_deletes_its_tables() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        let _disk_filler = check.fill_disks_after_writes().await?;
+        check.sleep_seconds(5).await;
+        check.start_restore(time, "-copy").await?;
+        let error = check.wait_for_job().await.err().context("the restore has succeeded")?;
+        ensure!(error.to_string().contains("a disk is still full"), "error={error}");
+        check.sleep_seconds(10).await;
+        let map = check.simulation.get_map().context("a node is down")?;
+        ensure!(map.tables.values().all(|table| !table.name.contains("-copy")), "tables={:?}", map.tables);
+        Ok(())
+    });
+}
