@@ -4,8 +4,8 @@
 
 **Cause.** The results of the scan's tasks were only in the coordinator's memory.
 
-**Fix.** Each round writes the new results to the archive, and the state that it saves names them. The next coordinator scans only the remaining ranges. A page has its own sequence, so pages of different coordinators need no common time. The state names a scan only together with the manifests that have every change since its start; dropped changes and a new history end it.
+**Fix.** A task ends after about 5 s, and each round writes the new results to the archive, and the state that it saves names them. The next coordinator scans only the remaining ranges. A page has its own sequence, so pages of different coordinators need no common time. The state names a scan only together with the manifests that have every change since its start; dropped changes and a new history end it.
 
 **Cost.** One small object in each round of a scan.
 
-**Test.** `test_scan_ends_although_no_coordinator_lasts_as_long` in `crates/sim/src/backup/tests/`.
+**Test.** `test_scan_ends_although_no_coordinator_lasts_as_long` and `test_scan_of_one_leaf_ends_although_no_coordinator_lasts_as_long` in `crates/sim/src/backup/tests/`.

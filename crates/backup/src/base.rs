@@ -35,6 +35,7 @@ pub(crate) struct ScanResult {
 }
 
 impl ScanTask {
+    /// Scans the start of the range for about one round interval, since only the results of ended tasks are stored.
     pub async fn scan_range(self, host: &impl Host, archive: &impl Archive) -> Result<ScanResult> {
         let Self { names, epoch, mut range } = self;
         names.check_marker(archive).await?;
@@ -42,7 +43,9 @@ impl ScanTask {
         let mut result = ScanResult::default();
         let mut content = Vec::new();
         let mut file_start = range.start.clone();
-        while !range.is_empty() {
+        let deadline = host.read_monotonic_clock() + host.get_config().round_interval;
+        let mut is_finished = false;
+        while !is_finished {
             let request = ArchiveRequest::ReadPage { epoch, range: range.clone() };
             let page: BasePage = match call_archive(host, None, request).await? {
                 Some(ArchiveResponse::Page(page)) => page,
@@ -54,7 +57,8 @@ impl ScanTask {
             let page_offset = content.len();
             encode_into(&page, &mut content);
             host.sleep(Duration::from_secs_f64((content.len() - page_offset) as f64 / bytes_per_second)).await;
-            if content.len() >= host.get_config().object_bytes || range.is_empty() {
+            is_finished = range.is_empty() || host.read_monotonic_clock() >= deadline;
+            if content.len() >= host.get_config().object_bytes || is_finished {
                 let name = names.generate_data_name(host, "base");
                 let block = Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?;
                 let start = std::mem::replace(&mut file_start, range.start.clone());
@@ -153,10 +157,15 @@ pub(crate) async fn scan_base(
     let mut table_ids =
         iterate_scanned_tables(&map).map(|table| table.id).filter(|&id| id < scan.next_table_id).collect();
     let scan_group = async |(group_id, ranges): (GroupId, Vec<KeyRange>)| -> Result<()> {
-        for range in ranges.into_iter().flat_map(|range| subtract_ranges(range, &scanned)) {
-            let task = Task::Scan(ScanTask { names: names.clone(), epoch, range: range.clone() });
-            let result = retry_task(host, &location, group_id, &task).await?;
-            steps.borrow_mut().push(ScanStep::Range(range, result));
+        for mut range in ranges.into_iter().flat_map(|range| subtract_ranges(range, &scanned)) {
+            while !range.is_empty() {
+                let task = Task::Scan(ScanTask { names: names.clone(), epoch, range: range.clone() });
+                let result: ScanResult = retry_task(host, &location, group_id, &task).await?;
+                let last_file = result.files.last().filter(|_| result.deleted_table_id.is_none());
+                let end = last_file.map_or(&range.end, |file| &file.range.end).clone();
+                let start = std::mem::replace(&mut range.start, end.clone());
+                steps.borrow_mut().push(ScanStep::Range(KeyRange { start, end }, result));
+            }
         }
         Ok(())
     };

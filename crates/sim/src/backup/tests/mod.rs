@@ -56,8 +56,18 @@ fn run_test(test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
 }
 
 fn run_long_test(timeout: Duration, test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static) {
+    run_test_with_profile(timeout, |_| (), test);
+}
+
+fn run_test_with_profile(
+    timeout: Duration,
+    change_profile: impl FnOnce(&mut Profile),
+    test: impl AsyncFnOnce(&BackupCheck) -> Result<()> + 'static,
+) {
     let mut rng = Rng::with_seed(0);
-    let report = run_simulation(build_profile(&mut rng), rng, async move |simulation| {
+    let mut profile = build_profile(&mut rng);
+    change_profile(&mut profile);
+    let report = run_simulation(profile, rng, async move |simulation| {
         simulation.get_world().fault_phase_end = Duration::ZERO;
         let phase = async {
             (0..MACHINE_COUNT).for_each(|_| simulation.get_world().add_machine());

@@ -258,3 +258,21 @@ fn test_restore_that_meets_full_disks_fails_soon_and_deletes_its_tables() {
         Ok(())
     });
 }
+
+#[test]
+fn test_scan_of_one_leaf_ends_although_no_coordinator_lasts_as_long() {
+    let slow_down_scan = |profile: &mut Profile| profile.settings.migration_rate = 30_000;
+    run_test_with_profile(TEST_TIMEOUT, slow_down_scan, async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..20 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        while check.wait_for_backup(|_| true).await?.latest_restorable_time.is_none() {
+            check.sleep_seconds(35).await;
+            check.restart_cluster(|| ()).await;
+        }
+        check.check_restored_items(None, &Vec::from_iter(0..20)).await.map(drop)
+    });
+}
