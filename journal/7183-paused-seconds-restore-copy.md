@@ -4,7 +4,7 @@
 
 **Cause.** A confirmation started a new chain although the other one was growing. A new chain also discarded the pending points.
 
-**Fix.** A confirmed cluster watches the other manifests for 20 s too, and stays paused if they grow. A paused original [continues from its own last manifest](7066-restore-of-another-history.md).
+**Fix.** A confirmed cluster watches the other manifests for 20 s too, and stays paused if they grow. A new backup after `backup stop` starts unconfirmed if another history has continued the stopped one. A paused original [continues from its own last manifest](7066-restore-of-another-history.md).
 
 **Cost.** A confirmation takes 20 s if another history exists.
 

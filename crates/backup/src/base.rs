@@ -2,7 +2,7 @@
 //! was read, and a restore applies only the later changes to it.
 
 use crate::block::{Block, RangeBlock};
-use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups, wait_for_map};
+use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups, read_timestamp, wait_for_map};
 use crate::loading::parse_job_id;
 use crate::manifest::{Base, ObjectNames};
 use crate::scan_progress::{ScanState, ScanStep, ScanSteps};
@@ -171,7 +171,8 @@ pub(crate) async fn scan_base(
     };
     try_join_all(plan_ranges(host, &map, &table_ids).await?.into_iter().map(scan_group)).await?;
     let (mut files, mut token_segments) = (Vec::new(), Vec::new());
-    let mut last_sequence = Timestamp::default();
+    // The base lacks the tables that were deleted up to now, so the earlier points stay with the previous base.
+    let mut last_sequence = read_timestamp(host).await?;
     for step in steps.borrow().iter() {
         match step {
             ScanStep::Tokens(_, segments) => token_segments.extend_from_slice(segments),

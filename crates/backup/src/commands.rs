@@ -4,7 +4,7 @@ use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settin
 use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::list_data_files;
 use crate::gaps::{Gap, GapCause};
-use crate::history::{create_marker, list_own_markers};
+use crate::history::{create_marker, has_other_history, list_own_markers};
 use crate::identities::list_peer_addresses;
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::loading::{NewTable, create_existence_error};
@@ -250,7 +250,12 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         settings.value = Some(Settings { epoch: backup.epoch, start_id, destination, retention_seconds });
         return settings.try_save(host).await;
     }
+    let is_unconfirmed = match previous {
+        Some(previous) => has_other_history(host, previous, &destination).await?,
+        None => false,
+    };
     let backup = state.value.insert(Backup {
+        is_unconfirmed,
         name: create_marker(host, &archive, &destination.url).await?,
         destination,
         retention_seconds,

@@ -10,7 +10,7 @@ use crate::backup_state::Backup;
 use crate::cluster::call_archive;
 use crate::identities::{NodeChange, list_peer_addresses};
 use crate::manifest::{MANIFEST_DIRECTORY, MARKER_DIRECTORY, Manifest, ObjectNames, parse_name_numbers};
-use crate::{Archive, BackupError, Host, Result};
+use crate::{Archive, BackupError, Host, Location, Result};
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogPosition};
 use futures_util::future::try_join_all;
 use std::collections::BTreeSet;
@@ -45,6 +45,12 @@ pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url:
     let names = ObjectNames { backup_name, manifest_number: 0 };
     archive.put_object(&names.get_marker_name(), "CoppiceDB backup\n".into()).await?;
     Ok(names.backup_name)
+}
+
+/// Returns whether another history has continued the stopped backup `previous`, which `destination` reaches now.
+pub(crate) async fn has_other_history(host: &impl Host, previous: &Backup, destination: &Location) -> Result<bool> {
+    let backup = Backup { destination: destination.clone(), ..previous.clone() };
+    Ok(!HistoryGuard::new(&backup).list_foreign_manifests(host, &backup).await?.is_empty())
 }
 
 /// What a coordinator does after a check.

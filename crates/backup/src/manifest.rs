@@ -87,7 +87,7 @@ pub(crate) struct Base {
     /// No earlier manifest has a change that follows one of its pages.
     pub first_manifest_number: u64,
     pub started_unix_seconds: u64,
-    /// The highest sequence of its pages. It can restore no earlier timestamp.
+    /// At least the highest sequence of its pages. It can restore no earlier timestamp.
     pub last_sequence: Timestamp,
     pub size_bytes: u64,
     pub table_ids: BTreeSet<TableId>,

@@ -7,7 +7,9 @@ mod tests;
 use std::rc::Rc;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, Host, JobStatus, Location, Request, Response};
+use coppicedb_backup::{
+    BackupConfig, BackupError, BackupStatus, Caveats, Host, JobStatus, Location, Request, Response,
+};
 use futures::future::{RemoteHandle, try_join};
 
 use self::host::SimulatedHost;
@@ -130,6 +132,7 @@ impl BackupCheck {
             time += 1;
         };
         ensure!(job.time == Some(time), "a restore of time={time} gave restored_time={:?}", job.time);
+        ensure!(job.caveats == Caveats::default(), "a restore of time={time} has caveats={:?}", job.caveats);
         let name = format!("{TABLE_NAME}{table_suffix}");
         let table_id = loop {
             let map = self.simulation.get_map().unwrap_or_default();

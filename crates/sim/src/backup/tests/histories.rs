@@ -154,3 +154,14 @@ fn test_start_does_not_take_the_backup_from_a_cluster_that_is_writing_it() {
         select(std::pin::pin!(start_copy), std::pin::pin!(check.extend_chain().map(Ok))).await.factor_first().0
     });
 }
+
+#[test]
+fn test_new_backup_of_a_copy_is_unconfirmed() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        select(std::pin::pin!(check.sleep_seconds(15)), std::pin::pin!(check.extend_chain())).await;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        ensure!(check.wait_until_archived().await?.is_unconfirmed);
+        Ok(())
+    });
+}
