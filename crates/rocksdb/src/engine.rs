@@ -27,6 +27,7 @@ use crate::damage::{
     DamageReports, ManifestSource, MetadataQueue, Scrubber, is_damage, listen_for_corruption, read_metadata_checksum,
     remove_obsolete_manifest_copies,
 };
+use crate::descriptors::is_near_descriptor_limit;
 use crate::file_system::{DirectoryLock, ignore_not_found};
 use crate::lookup::{Lookup, hash_key};
 use crate::metadata_copy::MetadataCopy;
@@ -82,7 +83,7 @@ pub(crate) struct RocksEngine {
     memory_bytes: AtomicU64,
     table_files: Arc<TableFiles>,
     /// The data directory's lock file. Dropped after `database`.
-    _lock: Arc<DirectoryLock>,
+    lock: Arc<DirectoryLock>,
 }
 
 impl RocksEngine {
@@ -151,7 +152,7 @@ impl RocksEngine {
             read_monitor: ReadMonitor::new(table_io),
             memory_bytes: AtomicU64::new(0),
             table_files,
-            _lock: lock,
+            lock,
         };
         engine.measure_memory();
         engine.verify_metadata(had_tables)?;
@@ -435,6 +436,7 @@ impl Engine for RocksEngine {
         let compaction = self.compactor.get_status();
         Ok(EngineStatus {
             scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
+            lacks_descriptors: is_near_descriptor_limit(&self.lock.0),
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: compaction.used_bytes,

@@ -5,6 +5,7 @@ mod budget;
 mod compaction;
 mod cursor;
 mod damage;
+mod descriptors;
 mod engine;
 mod file_system;
 mod lookup;

@@ -24,10 +24,14 @@ struct Store {
     last_version: u32,
 }
 
+fn open_unconfirmed_engine(directory: &TempDir) -> Arc<dyn Engine> {
+    open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered, Arc::default()).unwrap().engine
+}
+
 fn open_engine(directory: &TempDir) -> Arc<dyn Engine> {
-    let disk = open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered, Arc::default()).unwrap();
-    disk.engine.confirm_recovery().unwrap();
-    disk.engine
+    let engine = open_unconfirmed_engine(directory);
+    engine.confirm_recovery().unwrap();
+    engine
 }
 
 fn build_value(version: u32) -> Vec<u8> {
@@ -185,9 +189,9 @@ fn test_deleted_range_stays_in_a_snapshot_and_is_freed_after_a_restart() {
 fn test_few_large_values_among_many_small_ones_free_their_space() {
     const LARGE_VALUE_BYTES: usize = 100_000;
     const GROUP_COUNT: u32 = 300;
-    for replacement in [None, Some(b"small")] {
+    for (replacement, should_restart) in [(None, false), (Some(b"small"), false), (None, true)] {
         let directory = TempDir::new().unwrap();
-        let store = Store { engine: open_engine(&directory), versions: BTreeMap::new(), last_version: 0 };
+        let mut store = Store { engine: open_engine(&directory), versions: BTreeMap::new(), last_version: 0 };
         let build_key = |group: u32, index: u32| (group << 8 | index).to_be_bytes();
         for first_group in (0..GROUP_COUNT).step_by(10) {
             let mut changes = WriteBuffer::default();
@@ -204,7 +208,15 @@ fn test_few_large_values_among_many_small_ones_free_their_space() {
                 None => changes.delete(SPACE, &key),
             }
         }
+        if should_restart {
+            // No compaction runs before a recovery is confirmed.
+            drop(store.engine);
+            store.engine = open_unconfirmed_engine(&directory);
+        }
         store.engine.write_checkpoint(&changes, b"").unwrap();
+        if should_restart {
+            store = store.reopen(&directory);
+        }
         store.wait_until(|status| status.used_bytes < u64::from(GROUP_COUNT) * LARGE_VALUE_BYTES as u64 / 4);
     }
 }

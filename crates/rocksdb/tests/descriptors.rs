@@ -1,13 +1,18 @@
-//! The limit on open files. It applies to the whole process, so this test has a program of its own.
+//! The limit on open files. It applies to the whole process, so these tests have a program of their own.
+
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use coppicedb_rocksdb::{TableIo, open_disk};
 use coppicedb_storage::{SpaceId, Storage, StorageConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-#[test]
-#[should_panic(expected = "known issue 29")]
-fn test_store_that_nears_the_descriptor_limit_refuses_writes_instead_of_failing() {
+/// Keeps the two tests from running at once.
+static LIMIT_LOCK: Mutex<()> = Mutex::new(());
+
+/// Writes checkpoints with six free descriptors, also on a full disk if `is_follower`. Returns the fatal error.
+fn write_near_limit(is_follower: bool) -> String {
+    let _guard = LIMIT_LOCK.lock().unwrap();
     let directory = tempfile::tempdir().unwrap();
     let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
     let mut opened = Storage::open(disk, StorageConfig::from_memory_budget(1 << 20)).unwrap();
@@ -15,13 +20,27 @@ fn test_store_that_nears_the_descriptor_limit_refuses_writes_instead_of_failing(
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: Some(open_count + 6), ..limit }).unwrap();
     for number in 0..10 {
-        if !opened.storage.get_health().is_full {
+        opened.storage.handle_tick();
+        if is_follower || !opened.storage.get_health().is_full {
             opened.storage.put(SpaceId(1), &[number], b"value");
             opened.storage.begin_checkpoint(Bytes::new());
             opened.run_jobs();
         }
     }
     setrlimit(Resource::Nofile, limit).unwrap();
-    let message = opened.storage.get_failure().map(ToString::to_string).unwrap_or_default();
+    opened.storage.handle_tick();
+    assert!(!opened.storage.get_health().is_full);
+    opened.storage.get_failure().map(ToString::to_string).unwrap_or_default()
+}
+
+#[test]
+fn test_store_that_nears_the_descriptor_limit_refuses_writes_instead_of_failing() {
+    assert_eq!(write_near_limit(false), "");
+}
+
+#[test]
+#[should_panic(expected = "known issue 29")]
+fn test_follower_whose_majority_has_descriptors_does_not_fail_at_its_own_limit() {
+    let message = write_near_limit(true);
     assert!(!message.contains("Too many open files"), "known issue 29: {message}");
 }

@@ -297,3 +297,17 @@ fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_chec
     assert!(can_open(false));
     assert!(can_open(true), "the whole store is refused");
 }
+
+#[test]
+#[should_panic(expected = "known issue 110")]
+fn test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint_within_a_minute() {
+    let directories = Directories::new();
+    let mut opened = directories.open_storage().unwrap();
+    for number in 0..10_000u32 {
+        opened.storage.put(SPACE, &number.to_be_bytes(), &vec![7; if number < 20 { 300_000 } else { 10 }]);
+    }
+    complete_checkpoint(&mut opened);
+    (0..20u32).for_each(|number| opened.storage.delete(SPACE, &number.to_be_bytes()));
+    (0..600).for_each(|_| opened.storage.handle_tick());
+    assert!(opened.storage.needs_checkpoint(), "known issue 110: the deletions wait for the periodic checkpoint");
+}

@@ -145,6 +145,8 @@ pub struct EngineStatus {
     pub is_backlogged: bool,
     /// Whether compaction is so far behind that bulk writes should wait.
     pub is_near_backlog: bool,
+    /// Whether the process can open so few further files that the disk should count as full.
+    pub lacks_descriptors: bool,
     /// Whether reads often wait for the disk, so that they should be prefetched.
     pub is_cold: bool,
     /// Memory of the engine's indexes, filters and block cache. It grows with the data.

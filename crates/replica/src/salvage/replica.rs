@@ -139,3 +139,31 @@ impl SalvagedReplica {
         Some(start)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use coppicedb_storage::memory::MemoryDisk;
+    use coppicedb_storage::{DamageId, StorageConfig};
+
+    use super::*;
+
+    #[test]
+    fn test_scans_that_fail_on_a_later_damaged_block_share_one_short_wait() {
+        static WAIT_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let opened = Storage::open(MemoryDisk::new(1).create_disk(), StorageConfig::from_memory_budget(1 << 20));
+        let range = KeyRange { start: Key::copy_from_slice(b"m"), end: Key::copy_from_slice(b"n") };
+        let (start, end) = ((SpaceId(9), range.start.clone()), (SpaceId(9), range.end.clone()));
+        let damage = DamagedRange { id: DamageId(1), start, end, keys: None };
+        let count_wait = || _ = WAIT_COUNT.fetch_add(1, Ordering::Relaxed);
+        let mut storage = SalvagedStorage::new(opened.unwrap().storage, vec![damage], count_wait);
+        assert_eq!(
+            (storage.find_damage(SpaceId(9), &range.start), WAIT_COUNT.load(Ordering::Relaxed)),
+            (range.clone(), 0)
+        );
+        (0..9).for_each(|space| assert_eq!(storage.find_damage(SpaceId(space), &Key::EMPTY), KeyRange::ALL));
+        assert_eq!(storage.find_damage(SpaceId(9), &Key::EMPTY), range);
+        assert_eq!(WAIT_COUNT.load(Ordering::Relaxed), MAX_SHARED_WAIT_COUNT);
+    }
+}

@@ -30,7 +30,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use policy::{Job, JobKind, Policy};
 use rocksdb::{DB, LiveFile, WriteOptions};
 pub(crate) use shrinkage::ShrinkageSample;
-use shrinkage::{assign_samples, sample_shrinkage};
+use shrinkage::{SampleFile, assign_samples, sample_shrinkage};
 
 use crate::damage::{DamageReports, MetadataQueue, is_count_mismatch};
 use crate::engine::METADATA_KEY;
@@ -81,7 +81,7 @@ struct Scheduler {
     table_set: Mutex<Option<Arc<TableSet>>>,
     has_changed: Condvar,
     /// Orders the readings of the layout.
-    refresh_lock: Mutex<()>,
+    refresh_lock: Mutex<SampleFile>,
     /// Held during a job that reads level 0 or the staging level.
     upper_levels_lock: Mutex<()>,
     /// Held during a job that reads the other levels. Only its holder may wait for the other lock.
@@ -110,18 +110,19 @@ impl Compactor {
         checkpoint_bytes: u64,
     ) -> Result<Self, String> {
         let layout = build_layout(database.live_files()?, &mut Vec::new());
+        let (sample_file, shrinkage_samples) = SampleFile::open(database.path());
         let state = Mutex::new(State {
             boundaries: Boundaries::from_slices(&layout.list_slices(STAGING_LEVEL + 1)),
             layout,
             status: CompactionStatus::default(),
             deleted_range_bytes: 0,
             deleted_ranges: Vec::new(),
-            shrinkage_samples: Vec::new(),
+            shrinkage_samples,
             reserved_bytes: 0,
             is_enabled: false,
             is_stopped: false,
         });
-        let (table_set, has_changed, refresh_lock, upper_levels_lock, slices_lock) = Default::default();
+        let (table_set, has_changed, upper_levels_lock, slices_lock) = Default::default();
         let scheduler = Scheduler {
             database,
             table_files,
@@ -131,7 +132,7 @@ impl Compactor {
             state,
             table_set,
             has_changed,
-            refresh_lock,
+            refresh_lock: Mutex::new(sample_file),
             upper_levels_lock,
             slices_lock,
         };
@@ -323,7 +324,7 @@ impl Scheduler {
 
     /// Reads the files after a change, and wakes both threads.
     fn refresh_layout(&self) -> Result<Arc<Layout>, String> {
-        let _guard = self.refresh_lock.lock();
+        let mut sample_file = self.refresh_lock.lock();
         let files = self.database.live_files()?;
         self.metadata_queue.set_live_files(&files);
         if self.state.lock().is_enabled {
@@ -332,6 +333,8 @@ impl Scheduler {
             *self.table_set.lock() = Some(Arc::new(table_set));
         }
         let layout = build_layout(files, &mut self.state.lock().shrinkage_samples);
+        let encoded_samples = SampleFile::encode_samples(&self.state.lock().shrinkage_samples);
+        sample_file.write_samples(encoded_samples);
         let policy = self.create_policy(&layout)?;
         let status = CompactionStatus {
             checkpoint_backlog: policy.measure_checkpoint_backlog(),

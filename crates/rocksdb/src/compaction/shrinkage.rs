@@ -2,8 +2,12 @@
 //!
 //! A table file counts its deletions, but does not know the sizes of the values below it. Each checkpoint therefore
 //! reads the old values of a sample of its keys. A sample belongs to the file that holds its change, until that change
-//! reaches the base of its slice. Samples are not stored, so a restart leaves only the estimate from the counts.
+//! reaches the base of its slice. A file keeps the samples across a restart. Its loss costs only disk space.
 
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, BufMut};
 use coppicedb_storage::WriteBuffer;
 use rocksdb::{DB, ReadOptions};
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,6 +21,8 @@ const SAMPLE_COUNT: usize = 256;
 const MAX_NEW_VALUE_BYTES: usize = 64 << 10;
 /// A change counts if it frees this many times the mean size of a value.
 const MIN_MEAN_MULTIPLE: u64 = 2;
+
+const FILE_NAME: &str = "shrinkage";
 
 /// One change that frees a large value, which stands for the unsampled ones near it.
 pub(crate) struct ShrinkageSample {
@@ -73,4 +79,50 @@ pub(super) fn assign_samples(samples: &mut Vec<ShrinkageSample>, files: &mut [Ta
         sample.file = Some((file.number, file.level));
         true
     });
+}
+
+/// The stored samples: for each, its size, its file's number and level, and its key with a length. A checksum follows.
+pub(super) struct SampleFile {
+    path: PathBuf,
+    /// Of the samples that were last read or written.
+    checksum: u64,
+}
+
+impl SampleFile {
+    /// Returns no samples if the file in `store_directory` is absent or damaged.
+    pub fn open(store_directory: &Path) -> (Self, Vec<ShrinkageSample>) {
+        let path = store_directory.join(FILE_NAME);
+        let contents = fs::read(&path).unwrap_or_default();
+        let parts = contents.split_last_chunk().filter(|(input, checksum)| xxh3_64(input).to_le_bytes() == **checksum);
+        let mut input = parts.map_or(&[][..], |(input, _)| input);
+        let checksum = xxh3_64(input);
+        let decode_sample = || {
+            let size_bytes = input.try_get_u64_le().ok()?;
+            let file = Some((input.try_get_u64_le().ok()?, input.try_get_i32_le().ok()?));
+            let key_bytes = input.try_get_u32_le().ok()? as usize;
+            Some(ShrinkageSample { key: input.split_off(..key_bytes)?.to_vec(), size_bytes, file })
+        };
+        (Self { path, checksum }, std::iter::from_fn(decode_sample).collect())
+    }
+
+    pub fn encode_samples(samples: &[ShrinkageSample]) -> Vec<u8> {
+        let mut output = Vec::new();
+        for (sample, (number, level)) in samples.iter().filter_map(|sample| Some((sample, sample.file?))) {
+            output.put_u64_le(sample.size_bytes);
+            output.put_u64_le(number);
+            output.put_i32_le(level);
+            output.put_u32_le(sample.key.len() as u32);
+            output.put_slice(&sample.key);
+        }
+        output
+    }
+
+    /// Stores the result of [`Self::encode_samples`] if it has changed. The next call repeats a failed write.
+    pub fn write_samples(&mut self, mut contents: Vec<u8>) {
+        let checksum = xxh3_64(&contents);
+        contents.put_u64_le(checksum);
+        if checksum != self.checksum && fs::write(&self.path, contents).is_ok() {
+            self.checksum = checksum;
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::{fs, mem, thread};
 
 /// A system call on a file, which waits for its handler.
 pub struct Call {
+    pub number: libc::c_long,
     pub thread_name: String,
     pub path: PathBuf,
     pub arguments: [u64; 6],
@@ -16,6 +17,15 @@ pub struct Call {
 /// to `handle_call`. That returns the call's result or negative error number, or `None` to execute it.
 pub fn intercept_calls(
     call_number: libc::c_long,
+    handle_call: impl FnMut(&Call) -> Option<i64> + Send + 'static,
+    test: impl FnOnce() + Send,
+) {
+    intercept_several_calls(&[call_number], handle_call, test);
+}
+
+/// Like [`intercept_calls`], for each of `call_numbers`.
+pub fn intercept_several_calls(
+    call_numbers: &[libc::c_long],
     mut handle_call: impl FnMut(&Call) -> Option<i64> + Send + 'static,
     test: impl FnOnce() + Send,
 ) {
@@ -25,20 +35,20 @@ pub fn intercept_calls(
         while answer_call(&listener, &mut handle_call) {}
     });
     let run_test = move || {
-        sender.send(install_filter(call_number)).unwrap();
+        sender.send(install_filter(call_numbers)).unwrap();
         test();
     };
     thread::scope(|scope| scope.spawn(run_test).join().unwrap());
 }
 
-fn install_filter(call_number: libc::c_long) -> OwnedFd {
+fn install_filter(call_numbers: &[libc::c_long]) -> OwnedFd {
     let build_instruction = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
-    let mut filter = [
-        build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0),
-        build_instruction(libc::BPF_JMP | libc::BPF_JEQ, call_number as u32, 1),
-        build_instruction(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0),
-        build_instruction(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
-    ];
+    let mut filter = vec![build_instruction(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0)];
+    for &call_number in call_numbers {
+        filter.push(build_instruction(libc::BPF_JMP | libc::BPF_JEQ, call_number as u32, 1));
+        filter.push(build_instruction(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0));
+    }
+    filter.push(build_instruction(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0));
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     // SAFETY: the kernel copies `program`, whose length is that of `filter`, and returns a new descriptor.
     unsafe {
@@ -66,7 +76,12 @@ fn answer_call(listener: &OwnedFd, handle_call: &mut impl FnMut(&Call) -> Option
         let thread_name = fs::read_to_string(format!("/proc/self/task/{}/comm", request.pid)).unwrap_or_default();
         let path = fs::read_link(format!("/proc/self/fd/{}", arguments[0])).unwrap_or_default();
         let mut response = libc::seccomp_notif_resp { id: request.id, val: 0, error: 0, flags: 0 };
-        match handle_call(&Call { thread_name: thread_name.trim().to_owned(), path, arguments }) {
+        match handle_call(&Call {
+            number: request.data.nr.into(),
+            thread_name: thread_name.trim().to_owned(),
+            path,
+            arguments,
+        }) {
             None => response.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
             Some(error @ ..0) => response.error = error as i32,
             Some(value) => response.val = value,

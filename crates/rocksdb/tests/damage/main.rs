@@ -1,6 +1,7 @@
 //! Flipped bits and truncated files in a real store.
 
 mod checkpoint_crash;
+mod durability;
 mod interception;
 mod io_errors;
 mod metadata_copies;

@@ -15,7 +15,8 @@ const MAX_PREFETCH_COUNT_BESIDE_SNAPSHOT: usize = 96;
 /// Whether the node should admit client writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StorageHealth {
-    /// Free space is below the reserve. The node refuses client writes; the log, deletes and checkpoints continue.
+    /// Free space or free descriptors are below their reserve. The node refuses client writes; the log, deletes and
+    /// checkpoints continue.
     pub is_full: bool,
     /// The log, a checkpoint or compaction is behind. The node sheds client writes.
     pub is_backlogged: bool,
@@ -88,6 +89,7 @@ impl Storage {
         let reserved_bytes = self.disk_usage.limit_reserve(self.config.reserved_disk_bytes);
         StorageHealth {
             is_full: self.disk_usage.free_bytes < reserved_bytes
+                || self.engine_status.lacks_descriptors
                 || self.log_worker.is_out_of_space
                 || self.checkpoint_worker.is_out_of_space
                 || self.maintenance_worker.is_out_of_space,

@@ -1,0 +1,125 @@
+//! What the kernel does not keep: directory entries and pages that were never synced, and blocks of a full volume.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::unix::fs::{DirEntryExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::{fs, slice};
+
+use coppicedb_storage::StorageError;
+use tempfile::TempDir;
+
+use crate::interception::{Call, intercept_calls, intercept_several_calls};
+use crate::{Fixture, SPACES, complete_checkpoint, truncate_file};
+
+/// Returns the path and the inode of each entry of `directory`.
+fn list_entries(directory: &Path) -> BTreeSet<(PathBuf, u64)> {
+    fs::read_dir(directory).unwrap().flatten().map(|entry| (entry.path(), entry.ino())).collect()
+}
+
+#[test]
+fn test_directory_entry_of_each_needed_file_is_synced_before_a_write_is_reported_durable() {
+    let synced_entries = Arc::new(Mutex::new(BTreeMap::new()));
+    let entries_by_directory = Arc::clone(&synced_entries);
+    let record_sync = move |call: &Call| {
+        if call.path.is_dir() {
+            entries_by_directory.lock().unwrap().insert(call.path.clone(), list_entries(&call.path));
+        }
+        None
+    };
+    let mut fixture = Fixture { directory: TempDir::new_in("/dev/shm").unwrap(), expected: BTreeMap::new() };
+    let root = fixture.directory.path().to_owned();
+    let assert_synced = || {
+        let is_needed = |(path, _): &(PathBuf, u64)| {
+            let name = path.file_name().unwrap().to_string_lossy();
+            let has_suffix = [".segment", ".sst"].iter().any(|suffix| name.ends_with(suffix));
+            has_suffix || name.starts_with("MANIFEST") || ["log", "store", "checkpoint", "CURRENT"].contains(&&*name)
+        };
+        for directory in [root.clone(), root.join("log"), root.join("store")] {
+            let entries = Vec::from_iter(list_entries(&directory).into_iter().filter(is_needed));
+            let expected_entries = synced_entries.lock().unwrap().get(&directory).cloned().unwrap_or_default();
+            assert!(entries.len() >= 2, "entries={entries:?}");
+            assert_eq!(entries.iter().find(|entry| !expected_entries.contains(entry)), None);
+        }
+    };
+    intercept_calls(libc::SYS_fsync, record_sync, || {
+        // Five checkpoints start no compaction, whose unfinished files nothing needs.
+        for checkpoint_count in [3, 2] {
+            let mut opened = fixture.open_storage().unwrap();
+            assert_synced();
+            for number in 0..checkpoint_count {
+                // The record needs several new segments.
+                opened.storage.append_record(|output| output.extend(vec![1; 300_000]));
+                opened.run_jobs();
+                assert_synced();
+                fixture.put_value(&mut opened, SPACES[0], number, vec![1]);
+                complete_checkpoint(&mut opened);
+                assert_synced();
+            }
+        }
+    });
+}
+
+#[test]
+fn test_start_after_a_failed_sync_ignores_the_cached_pages_that_the_disk_lacks() {
+    const RECORD: &[u8] = b"record whose sync fails";
+    let fixture = Fixture::new();
+    // A segment, and the clean pages that the kernel keeps of it after its sync has failed.
+    let mut cached_file: Option<(PathBuf, Vec<u8>)> = None;
+    let mut has_failed = false;
+    let emulate_kernel = move |call: &Call| {
+        call.path.extension().filter(|extension| *extension == "segment")?;
+        let [_, address, size_bytes, offset, ..] = call.arguments.map(|argument| argument as usize);
+        match call.number {
+            // The file system has no direct I/O.
+            libc::SYS_fcntl => (call.arguments[1] == libc::F_SETFL as u64).then_some(-libc::EINVAL as i64),
+            libc::SYS_fdatasync if !has_failed => {
+                let contents = fs::read(&call.path).unwrap();
+                let record_offset = contents.windows(RECORD.len()).position(|bytes| bytes == RECORD)?;
+                let file = fs::File::options().write(true).open(&call.path).unwrap();
+                file.write_all_at(&[0; 8_192], record_offset as u64 / 4_096 * 4_096).unwrap();
+                (cached_file, has_failed) = (Some((call.path.clone(), contents)), true);
+                Some(-libc::EIO as i64)
+            }
+            libc::SYS_fadvise64 if call.arguments[3] == libc::POSIX_FADV_DONTNEED as u64 => {
+                cached_file.take_if(|(path, _)| *path == call.path);
+                None
+            }
+            libc::SYS_pread64 => {
+                let (_, contents) = cached_file.as_ref().filter(|(path, _)| *path == call.path)?;
+                // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
+                let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes) };
+                buffer.copy_from_slice(&contents[offset..][..size_bytes]);
+                Some(size_bytes as i64)
+            }
+            _ => None,
+        }
+    };
+    let call_numbers = [libc::SYS_fcntl, libc::SYS_fdatasync, libc::SYS_fadvise64, libc::SYS_pread64];
+    intercept_several_calls(&call_numbers, emulate_kernel, || {
+        let mut opened = fixture.open_storage().unwrap();
+        let sequence = opened.storage.append_record(|output| output.extend_from_slice(RECORD));
+        opened.run_jobs();
+        assert!(matches!(opened.storage.get_failure(), Some(StorageError::Io(_))));
+        assert!(opened.storage.get_synced_sequence() < sequence);
+        drop(opened);
+        // A start reports what it returns as durable.
+        assert!(fixture.open_storage().unwrap().recovery.records.is_empty());
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 21")]
+fn test_store_opens_on_a_volume_without_a_free_block_or_a_reserve() {
+    let fixture = Fixture::new();
+    let root = fixture.directory.path().to_owned();
+    truncate_file(&root.join("reserve"), 0);
+    // The log overwrites its segments with `pwrite64`, which needs no block.
+    let refuse_allocation = move |call: &Call| call.path.starts_with(&root).then_some(-libc::ENOSPC as i64);
+    let mut message = String::new();
+    intercept_several_calls(&[libc::SYS_write, libc::SYS_fallocate], refuse_allocation, || {
+        message = fixture.open_storage().err().map(|error| error.to_string()).unwrap_or_default();
+    });
+    assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
+    assert!(!message.contains("No space left on device"), "known issue 21: {message}");
+}
