@@ -8,6 +8,8 @@
 The error of a compaction that found the disk full is recognized by its status, for EDQUOT too ([bug 82](7082-failed-compaction-blocks-writes.md)).
 
 **Left.** A start needs some free blocks. It fails, with an error that says so, if another program has taken every part of the reserve that earlier starts freed, or if a file system snapshot keeps those blocks.
+RocksDB's own writes at a start could be avoided by appending to the old MANIFEST, but that only moves the limit: each start takes a new segment of the log and must record votes, and only a checkpoint,
+which needs space, frees a segment. It was not built. `test_store_opens_on_a_volume_without_a_free_block_or_a_reserve` is expected to fail. [Bug 171](7171-halved-reserve.md) made the reserve run out without another program.
 The run of entry 422 on a volume of 1,400 MiB was not repeated.
 
 **Cost.** More compaction on volumes that are over about 60% full.

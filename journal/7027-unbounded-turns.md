@@ -11,4 +11,7 @@ a loader ends with its term. Requests wait as for any leader that is not ready. 
 its checkpoint also freed a whole buffer in one turn; the checkpoint worker now does that. The cost is one more pointer to follow in each access to a write buffer, which was not measured.
 Tests: `test_write_after_a_clone_copies_only_nearby_entries` and `test_dropped_snapshot_leaves_its_buffers_to_the_checkpoint_worker`.
 
+**A range deletion** removed each buffered entry of its range, which took 280 ms for 1.5 million of them. Beyond about 8,000 entries it now unlinks whole blocks, and a dropped space keeps its buffer.
+The checkpoint worker frees them with the rest of the buffer, so their memory stays counted until then. Test: `test_large_deletion_frees_few_entries_and_leaves_the_rest_to_the_drop_of_the_buffer`.
+
 `find_locked_key` and the check for overdue intents still visit each intent of the group in memory.

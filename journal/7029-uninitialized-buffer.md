@@ -4,10 +4,11 @@
 
 **Cause.** The file adapter made a `&mut [u8]` of RocksDB's uninitialized buffer, which is undefined behaviour. Each table file also keeps two descriptors open, without a limit.
 
-**Fix.** The adapter zeroes the buffer first.
+**Fix.** The adapter zeroes the buffer first. A node that has less than a sixteenth of its descriptors left counts as having a full disk: it refuses client writes, and logs the cause.
 
-**Left.** A store whose files exceed the descriptor limit stops the node with "Too many open files". Nothing is lost, and a start with a higher limit recovers.
+**Left.** A follower must store what its majority accepts, so a node that alone has a low limit still stops with "Too many open files". Nothing is lost, and a start with a higher limit recovers.
+Closing idle table files would remove the limit. The batched reads rely on RocksDB keeping each table open, and an obsolete file is reused once it is closed, so that was not built.
 
-**Cost.** One `memset` for each read that RocksDB makes. Most point reads do not go through RocksDB.
+**Cost.** One `memset` for each read that RocksDB makes. Most point reads do not go through RocksDB. Three system calls in each tick.
 
-**Tests.** `test_read_initializes_the_whole_buffer` in `crates/rocksdb/src/tables/adapter.rs`; `crates/rocksdb/tests/descriptors.rs` is expected to fail.
+**Tests.** `test_read_initializes_the_whole_buffer` in `crates/rocksdb/src/tables/adapter.rs`, and `crates/rocksdb/tests/descriptors.rs`, whose second test is expected to fail.

@@ -9,7 +9,12 @@
 **Fix.** A checkpoint reads the old values of a sample of its keys. Changes that free over twice the mean size are attributed to the table file that holds them, and
 follow it through compactions until they reach the base of their slice. The existing thresholds then apply to that estimate.
 
-**Cost.** About 256 point reads for each checkpoint. The space returns only after the next checkpoint, which can take 10 minutes. A restart between that checkpoint
-and its compaction loses the samples, and the space then waits for later writes.
+The samples are kept in `store/shrinkage`, so a restart between a checkpoint and its compaction no longer loses them.
 
-**Test.** `test_few_large_values_among_many_small_ones_free_their_space`, with deletions and with overwrites.
+**Left.** The space returns only after the next checkpoint, which can take 10 minutes, or 3 s on a full disk. Before it, only a read of the old value would tell its size, and a follower's turn must not wait for the disk.
+RocksDB's size estimate for one key does not help, because a block's index key lies beyond its last key.
+
+**Cost.** About 256 point reads for each checkpoint, and a small unsynced file.
+
+**Tests.** `test_few_large_values_among_many_small_ones_free_their_space`, with deletions, overwrites and a restart.
+`test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint_within_a_minute` is expected to fail.

@@ -18,6 +18,11 @@ use crate::merge::{BaseScan, Merge};
 /// Estimated memory that an entry occupies beside its key and value.
 const ENTRY_OVERHEAD_BYTES: usize = 160;
 
+/// A deletion frees about this many entries itself. More stay allocated, and counted, until the buffer is dropped.
+const MAX_FREED_ENTRY_COUNT: usize = 8_192;
+/// The same in blocks of the map, which are about half full or more.
+const MAX_FREED_BLOCK_COUNT: usize = MAX_FREED_ENTRY_COUNT / 32;
+
 /// Names an independent ordered key space. `SpaceId(u64::MAX)` is reserved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SpaceId(pub u64);
@@ -42,6 +47,8 @@ struct Entry {
 #[derive(Clone, Debug, Default)]
 pub struct SpaceBuffer {
     entries: SharedKeyMap<Entry>,
+    /// The entries of large range deletions, which nothing reads.
+    deleted_entries: Vec<Arc<SharedKeyMap<Entry>>>,
     /// Start to end of ranges that neither overlap nor touch.
     deleted_ranges: BTreeMap<Key, Key>,
     index_bytes: usize,
@@ -103,6 +110,8 @@ impl SpaceBuffer {
     }
 
     fn delete_range(&mut self, range: &KeyRange) {
+        let entries = self.entries.split_off_blocks(&range.start, Excluded(&range.end), MAX_FREED_BLOCK_COUNT);
+        self.deleted_entries.extend(entries.map(Arc::new));
         self.entries.remove_entries(&range.start, Excluded(&range.end), |key, _| {
             self.index_bytes -= get_entry_bytes(key);
             true
@@ -152,6 +161,8 @@ impl SpaceBuffer {
 pub struct WriteBuffer {
     spaces: BTreeMap<SpaceId, Arc<SpaceBuffer>>,
     dropped_spaces: Vec<Range<SpaceId>>,
+    /// The large buffers of dropped spaces, which nothing reads.
+    dropped_buffers: Vec<Arc<SpaceBuffer>>,
     size_bytes: usize,
     deletion_count: usize,
 }
@@ -251,7 +262,11 @@ impl WriteBuffer {
             return;
         }
         for (_, buffer) in self.spaces.extract_if(spaces.clone(), |_, _| true) {
-            self.size_bytes -= buffer.get_size_bytes();
+            if buffer.entries.len() > MAX_FREED_ENTRY_COUNT || !buffer.deleted_entries.is_empty() {
+                self.dropped_buffers.push(buffer);
+            } else {
+                self.size_bytes -= buffer.get_size_bytes();
+            }
         }
         self.dropped_spaces.retain(|other| {
             let is_separate = other.end < spaces.start || spaces.end < other.start;
@@ -340,6 +355,36 @@ impl WriteBuffer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_large_deletion_frees_few_entries_and_leaves_the_rest_to_the_drop_of_the_buffer() {
+        const KEY_COUNT: u32 = 50_000;
+        let (space, range) =
+            (SpaceId(1), [7u32, KEY_COUNT - 7].map(|index| Key::copy_from_slice(&index.to_be_bytes())));
+        let range = KeyRange { start: range[0].clone(), end: range[1].clone() };
+        for should_drop_space in [false, true] {
+            let (mut buffer, owner) = (WriteBuffer::default(), Arc::<[u8]>::from(*b"value"));
+            for index in 0..KEY_COUNT {
+                buffer.put_buffered(space, &index.to_be_bytes(), Bytes::from_owner(Arc::clone(&owner)));
+            }
+            if should_drop_space {
+                buffer.drop_spaces(space..SpaceId(2))
+            } else {
+                buffer.delete_range(space, &range)
+            }
+            let allocated_count = Arc::strong_count(&owner) - 1;
+            assert!(allocated_count >= KEY_COUNT as usize - 128, "allocated_count={allocated_count}");
+            assert!(buffer.get_size_bytes() > allocated_count * ENTRY_OVERHEAD_BYTES);
+            for key in (0..KEY_COUNT).map(u32::to_be_bytes) {
+                let is_deleted = should_drop_space || range.contains(&key);
+                assert_eq!(buffer.get(space, &key).unwrap().is_none(), is_deleted, "key={key:?}");
+            }
+            let entry_count: usize = buffer.iterate_spaces().map(|(_, buffer)| buffer.iterate_entries().count()).sum();
+            assert_eq!(entry_count, if should_drop_space { 0 } else { 14 });
+            drop(buffer);
+            assert_eq!(Arc::strong_count(&owner), 1);
+        }
+    }
 
     #[test]
     fn test_write_after_a_clone_copies_only_nearby_entries() {

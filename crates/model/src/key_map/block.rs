@@ -4,6 +4,7 @@
 
 use crate::{Key, preload_memory};
 use std::borrow::Borrow;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Stands for a key in a search, which reads the key itself only if the abbreviations are equal.
@@ -144,6 +145,20 @@ impl<V> Block<V> {
             block.set_prefix(find_common_prefix(&block.get_entry(0).0, &block.get_entry(block.len() - 1).0));
         }
         upper
+    }
+
+    /// Moves the entries of `indexes` to a new block.
+    pub fn split_off_range(&mut self, indexes: Range<usize>) -> Self {
+        let mut slots: Vec<_> = self.slots.drain(..).map(Some).collect();
+        let removed_order = self.order.drain(indexes).collect();
+        let mut removed = Self { prefix: self.prefix.clone(), order: removed_order, slots: Vec::new() };
+        for block in [self, &mut removed] {
+            for entry in &mut block.order {
+                let slot_index = std::mem::replace(&mut entry.slot_index, block.slots.len() as u32);
+                block.slots.extend(slots[slot_index as usize].take());
+            }
+        }
+        removed
     }
 
     fn set_prefix(&mut self, prefix: Key) {

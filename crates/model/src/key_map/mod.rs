@@ -126,6 +126,16 @@ impl<V, B: BlockHandle<V>> KeyMap<V, B> {
         }
     }
 
+    /// Moves the entries from `start` up to `end` to a new map, except those in the two blocks at those bounds, and visits
+    /// none. Does nothing if that would be at most `min_block_count` blocks.
+    pub fn split_off_blocks(&mut self, start: &[u8], end: Bound<&[u8]>, min_block_count: usize) -> Option<Self> {
+        let indexes = self.find_block_index(start)..self.find_end(end).block_index.checked_sub(1)?;
+        let later_blocks = (indexes.len() > min_block_count).then(|| self.later_blocks.split_off_range(indexes))?;
+        let entry_count = (0..later_blocks.len()).map(|index| later_blocks.get_entry(index).1.borrow().len()).sum();
+        self.entry_count -= entry_count;
+        Some(Self { later_blocks, entry_count, ..Self::default() })
+    }
+
     /// Starts to load what a search for each key in its map reads. Each loop takes one step for all keys, so that their
     /// cache misses overlap.
     pub fn preload_entries<'a>(keys: impl Iterator<Item = (&'a Self, &'a [u8])>)
@@ -306,7 +316,15 @@ mod tests {
                             !(RangeBounds::<[u8]>::contains(&bounds, &key[..]) && *value % divisor == 0)
                         });
                     }
-                    1..20 => {
+                    1 => {
+                        let removed = map.split_off_blocks(start, end, 0).unwrap_or_default();
+                        for (key, value) in removed.iter() {
+                            assert!(RangeBounds::<[u8]>::contains(&bounds, &key[..]), "seed={seed}, step={step}");
+                            assert_eq!(model.remove(key), Some(*value), "seed={seed}, step={step}");
+                        }
+                        assert!(map.iterate_range(start, end).count() <= 2 * MAX_BLOCK_ENTRY_COUNT);
+                    }
+                    2..20 => {
                         let expected = model.range::<[u8], _>(bounds);
                         assert!(map.iterate_range(start, end).eq(expected.clone()), "seed={seed}, step={step}");
                         assert!(map.iterate_range(start, end).rev().eq(expected.rev()), "seed={seed}, step={step}");
