@@ -29,3 +29,4 @@ takes a log entry of the controller or of the ledger. Above about 800 of them a 
 
 **Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table`, `test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`,
 `test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` and `test_refusal_is_published_with_the_next_table_until_its_record_expires`.
+`test_unnumbered_retry_of_an_applied_call_is_not_refused_for_its_revoked_key` is expected to fail.

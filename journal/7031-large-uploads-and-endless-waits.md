@@ -12,4 +12,7 @@ The script ends any wait without progress after `--stall-timeout`.
 
 **Cost.** While the memory is over half full, a new upload of several megabytes can be refused although it would have fitted. A refused body is still received and discarded.
 
+One run of `scripts/measure/width.py --parts interference`, with a development build on three cores of a loaded machine, finished 4 batches of 10 MB a second from 512 connections and 17 from 32.
+So they make progress, and the discarded bodies still cost most of the rate. No small read was refused.
+
 **Tests.** `test_large_uploads_finish_although_many_more_keep_starting` and `tests/fleet/test_stalls.py`.

@@ -13,3 +13,4 @@ refuses new table operations instead of forgetting old ones. The slots of the ol
 
 **Tests.** `test_records_expire_by_age_whatever_their_count`, `test_full_queue_refuses_until_records_expire`, and `test_records_of_versions_3_and_4_answer_their_retries_and_expire`,
 which succeeds the test of the ring.
+The first fails if the queue drops its records beyond 65,536, as the ring did.

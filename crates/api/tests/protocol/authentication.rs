@@ -267,3 +267,20 @@ fn test_connection_closes_after_a_failed_authentication() {
         assert_eq!(started_at.elapsed(), Duration::ZERO, "only the idle timeout has closed the connection");
     });
 }
+
+/// Without a number, the retry is byte for byte a first attempt with a revoked key, which must learn that it is revoked.
+#[test]
+#[should_panic(expected = "known issue 4")]
+fn test_unnumbered_retry_of_an_applied_call_is_not_refused_for_its_revoked_key() {
+    run_test(async {
+        let (fixture, file, store) = start_server();
+        let headers = [("amz-sdk-invocation-id", "id"), HOST, ("x-amz-target", "DynamoDB_20120810.CreateTable")];
+        let body = crate::client::build_table_definition("items").to_string();
+        let request =
+            encode_signed_body(create_signer("KEY", "secret"), "POST", "/", &headers, &body, SystemTime::now());
+        assert_eq!(fixture.send_request(&request).await.status, 200);
+        write_credentials(&file, "OTHER", "secret");
+        store.reload_file().unwrap();
+        assert_eq!(fixture.send_request(&request).await.status, 500, "known issue 4");
+    });
+}
