@@ -575,13 +575,18 @@ impl Calls {
         let Progress { delay_count, queueing_delay, .. } = self.calls[index].progress;
         // Retries need no credit, so they slow down with the queues that they would lengthen.
         let delay = self.choose_backoff(delay_count) + queueing_delay + context.queueing_delay;
-        let Call { request, progress, .. } = &mut self.calls[index];
+        let Call { request, progress, charge, .. } = &mut self.calls[index];
+        let mut due = context.now + delay;
+        // Retries that end a pause together share one frame. A prepare would keep its attempt's intents meanwhile.
+        if is_client_request(request) && !matches!(request, GroupRequest::Prepare(_)) {
+            due = due.max(self.flow.get_pause_end(*charge));
+        }
         if progress.delay_count >= MAX_PREPARE_DELAY_COUNT && matches!(request, GroupRequest::Prepare(_)) {
             return self.complete_call(index, Err(error));
         }
         progress.delay_count += 1;
         progress.last_error = error;
-        self.delayed_indices.push(Reverse(((context.now + delay).min(progress.deadline), index)));
+        self.delayed_indices.push(Reverse((due.min(progress.deadline), index)));
     }
 
     fn complete_call(&mut self, index: usize, mut result: GroupResult) {

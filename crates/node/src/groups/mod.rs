@@ -191,6 +191,9 @@ impl LedGroups {
         let due_groups = self.leaderships.iter().filter(|(_, leadership)| leadership.next_tick <= context.now);
         for group_id in due_groups.map(|(&group_id, _)| group_id).collect::<Vec<_>>() {
             self.run_leader(context, group_id, |leader, context| leader.handle_tick(context));
+            if let Some(time) = self.find_partition_leader(group_id).and_then(PartitionLeader::get_suspension_end) {
+                context.host.defer_preferred_leader(group_id, time);
+            }
         }
         self.next_tick = self.leaderships.values().map(|leadership| leadership.next_tick).min().unwrap_or(NEVER);
     }

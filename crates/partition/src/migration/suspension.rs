@@ -36,6 +36,12 @@ impl Migrations {
 }
 
 impl PartitionLeader {
+    /// Returns when the current suspension ends at the latest. A change of the leader before then would abort the
+    /// migrations that relieve it.
+    pub fn get_suspension_end(&self) -> Option<MonotonicTime> {
+        self.migrations.suspension.ends_at
+    }
+
     /// The measured load falls during a suspension, so the next one starts only after requests have been served.
     pub(super) fn update_suspension(&mut self, context: &mut LeaderContext<'_>) {
         let Migrations { suspension, outgoing, .. } = &mut self.migrations;

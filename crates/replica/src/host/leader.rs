@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppicedb_model::Key;
-use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, NodeId, RequestId};
+use coppicedb_protocol::{Barrier, Column, GroupId, LogIndex, MonotonicTime, NodeId, RequestId};
 
 use super::ReplicaHost;
 use crate::leadership::Leadership;
@@ -16,6 +16,14 @@ impl ReplicaHost {
         if let Some(leadership) = self.replicas.touch_replica(group_id).and_then(|replica| replica.leadership.as_mut())
         {
             leadership.prefer_follower(node_id);
+        }
+    }
+
+    /// Keeps the leadership here until `time`, if only the placement's preference would move it.
+    pub fn defer_preferred_leader(&mut self, group_id: GroupId, time: MonotonicTime) {
+        if let Some(leadership) = self.replicas.touch_replica(group_id).and_then(|replica| replica.leadership.as_mut())
+        {
+            leadership.preference_deferred_until = time;
         }
     }
 

@@ -89,6 +89,8 @@ pub(crate) struct Leadership {
 
     pub needs_reconciliation: bool,
     transfer: Option<Transfer>,
+    /// Until then, the leadership does not move merely because the placement prefers another member.
+    pub preference_deferred_until: MonotonicTime,
     catch_up_budget: CatchUpBudget,
     snapshots: Vec<SnapshotSender>,
     /// The log is not compacted for this many ticks, in which the previous leader's snapshots resume.
@@ -116,6 +118,7 @@ impl Leadership {
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
             transfer: None,
+            preference_deferred_until: MonotonicTime::default(),
             catch_up_budget: CatchUpBudget::default(),
             snapshots: Vec::new(),
             log_retention_ticks: context.election_ticks / 2,

@@ -24,7 +24,7 @@ pub(super) struct Transfer {
 const SUCCESSOR_STABLE_TICKS: u32 = 2;
 
 /// Returns whether a leader that could go on should hand over to `successor`.
-fn is_better_leader(core: &Core, context: &Context, successor: &Member) -> bool {
+fn is_better_leader(core: &Core, context: &Context, successor: &Member, is_preference_deferred: bool) -> bool {
     let [own_rank, rank] = [core.id, successor.id].map(|id| context.cluster.get_leader_rank(core.group_id, id));
     let is_preferred = rank.position == Some(0);
     // A transfer would restart the snapshot for the leader's replacement.
@@ -36,7 +36,8 @@ fn is_better_leader(core: &Core, context: &Context, successor: &Member) -> bool 
     let is_stable = successor.eligible_ticks
         >= Some(if is_preferred { context.election_ticks } else { SUCCESSOR_STABLE_TICKS })
         && !context.catch_up.is_limited(successor.id.get_node_id());
-    rank < own_rank && is_stable && !awaits_replacement
+    let is_deferred = is_preference_deferred && !own_rank.is_outside_placement && !own_rank.is_degraded;
+    rank < own_rank && is_stable && !awaits_replacement && !is_deferred
 }
 
 impl Leadership {
@@ -74,7 +75,10 @@ impl Leadership {
         let Some(successor) = self.iterate_successors(core).filter(is_ready).min_by_key(get_rank) else { return false };
         let target = successor.id;
         if core.can_lead(context) {
-            if !is_better_leader(core, context, successor) || context.optional_transfer_budget == 0 {
+            let is_preference_deferred = context.now < self.preference_deferred_until;
+            if !is_better_leader(core, context, successor, is_preference_deferred)
+                || context.optional_transfer_budget == 0
+            {
                 return false;
             }
             context.optional_transfer_budget -= 1;

@@ -577,3 +577,19 @@ fn test_entry_interval_makes_fewer_entries_and_does_not_delay_a_single_write() {
     });
     assert!(2 * entry_counts[1] < entry_counts[0], "entry_counts={entry_counts:?}");
 }
+
+#[test]
+fn test_deferral_delays_only_the_transfer_to_the_preferred_leader() {
+    for (placement, is_delayed) in [(vec![1, 0, 2], true), (vec![1, 2, 3], false)] {
+        let mut cluster = Cluster::new(1, 4, ReplicaConfig::default());
+        cluster.create_group(GROUP, vec![0, 1, 2]);
+        cluster.wait_for_convergence();
+        let end = cluster.now + 10 * SECOND;
+        cluster.get_host(0).defer_preferred_leader(GROUP, end);
+        cluster.set_placement(GROUP, placement);
+        cluster.run_for(9 * SECOND);
+        assert_eq!(cluster.find_leader(GROUP), Some(if is_delayed { 0 } else { 1 }));
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.find_leader(GROUP), Some(1));
+    }
+}

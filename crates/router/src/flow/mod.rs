@@ -39,7 +39,7 @@ const MIN_WINDOW_SIZE: f64 = 4.0;
 /// A gateway keeps this many credits up to twice the target delay, since its groups can cause that delay by themselves.
 /// The reserve shrinks with longer delays and round trips, so that it keeps no transaction in doubt.
 const GATEWAY_RESERVE: f64 = 64.0;
-/// A leader can answer the frames of this many gateways in each round trip. With more, their waiting requests pause.
+/// A leader can answer the frames of this many gateways in each round trip. With more, their requests pause.
 const MAX_UNPAUSED_GATEWAY_COUNT: f64 = 64.0;
 /// A request is refused after this wait for credits, so the backlog of an overload outlasts it by no more.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -155,7 +155,13 @@ impl FlowControl {
 
     /// Decides about a request for `group_ids`. Only one that `has_waited` may overtake those that wait for the
     /// gateway.
-    pub fn admit_request(&mut self, mut pending: PendingRequest, group_ids: &[GroupId], has_waited: bool) -> Admission {
+    pub fn admit_request(
+        &mut self,
+        mut pending: PendingRequest,
+        group_ids: &[GroupId],
+        has_waited: bool,
+        now: MonotonicTime,
+    ) -> Admission {
         if let Some(overload) = self.find_memory_overload().filter(|_| !has_waited) {
             return Admission::Refused(pending, overload);
         }
@@ -169,7 +175,8 @@ impl FlowControl {
                 let overload = Overload::new(Limit::GroupMemory, Some(group_id), flow_bytes, free_bytes);
                 return Admission::Refused(pending, overload);
             }
-            if !(flow.has_credit() && flow.queue.is_empty() || pending.granted_group_ids.contains(&group_id)) {
+            let is_open = flow.has_credit() && flow.queue.is_empty() && !flow.window.holds_new_requests(now);
+            if !(is_open || pending.granted_group_ids.contains(&group_id)) {
                 blocked_group_id = Some(group_id);
             }
         }
@@ -294,8 +301,12 @@ impl FlowControl {
         let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) else {
             return;
         };
-        // The leader has executed this read in vain. A refused write costs it little, and must not slow the reads.
-        if matches!(result, Err(GroupError::Overloaded(overload)) if overload.limit == Limit::ReplyBacklog) {
+        // The leader has executed this read in vain, or is idle only because it has suspended its requests. Any other
+        // refused write costs it little, and must not slow the reads.
+        if matches!(
+            result,
+            Err(GroupError::Overloaded(Overload { limit: Limit::ReplyBacklog | Limit::MigrationWait, .. }))
+        ) {
             queueing_delay = queueing_delay.max(2 * self.config.target_delay);
         }
         // No node's timers show a full link. A call's age does, unless the bytes in flight are too few to explain it.
@@ -306,6 +317,12 @@ impl FlowControl {
         queueing_delay = queueing_delay.max(self.config.target_delay.mul_f64(link_load));
         let sample = flow.create_sample(queueing_delay, sent_at, charge.count_credits());
         self.decrease_count += u64::from(flow.window.apply_sample(self.group_settings, sample, now));
+    }
+
+    /// Returns the time before which no waiting request starts for the group of `charge`.
+    pub fn get_pause_end(&self, charge: Charge) -> MonotonicTime {
+        let flow = charge.group_id.and_then(|group_id| self.groups.get(&group_id));
+        flow.map(|flow| flow.window.get_pause_end()).unwrap_or_default()
     }
 
     /// Returns whether the window for `group_id` is larger than `credit_count`.

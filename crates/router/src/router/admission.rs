@@ -35,7 +35,7 @@ impl Router {
         let find_refusal = |&id| outages.find_refusal(id, || flow.count_client_calls(id), context.now);
         let admission = match group_ids.iter().find_map(find_refusal) {
             Some(overload) => Admission::Refused(pending, overload),
-            None => flow.admit_request(pending, &group_ids, has_waited),
+            None => flow.admit_request(pending, &group_ids, has_waited, context.now),
         };
         match admission {
             Admission::Started(pending) => self.start_request(context, pending),

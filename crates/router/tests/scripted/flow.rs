@@ -167,6 +167,49 @@ fn test_window_doubles_without_a_queue_and_shrinks_and_pauses_with_one() {
 }
 
 #[test]
+fn test_new_request_pauses_only_after_overlapping_calls_to_an_overloaded_leader() {
+    for (call_count, delay_ms, is_paused) in [(2, 150, true), (1, 150, false), (2, 70, false)] {
+        let mut fixture = create_fixture(256);
+        fixture.leader_delay = Duration::from_millis(delay_ms);
+        submit_writes(&mut fixture, 1, call_count);
+        answer_all(&mut fixture, &WRITTEN);
+        submit_writes(&mut fixture, 1, 2);
+        fixture.advance_time(448);
+        assert_eq!(fixture.transport.requests.is_empty(), is_paused, "call_count={call_count}, delay_ms={delay_ms}");
+        fixture.advance_time(2);
+        assert_eq!(fixture.transport.requests.len(), 2);
+    }
+}
+
+/// The leader needs over a second for one frame of each gateway, so shorter pauses would keep it saturated.
+#[test]
+fn test_thousand_gateways_pause_for_over_a_second_only_if_requests_wait() {
+    for (write_count, expected_pause_ms) in [(MIN_WINDOW_SIZE, 500), (2 * MIN_WINDOW_SIZE, 1_500)] {
+        let mut fixture = create_fixture(1_024);
+        fixture.leader_delay = Duration::from_millis(100);
+        submit_writes(&mut fixture, 1, write_count);
+        answer_all(&mut fixture, &WRITTEN);
+        submit_writes(&mut fixture, 1, 1);
+        fixture.advance_time(expected_pause_ms - 2);
+        fixture.assert_no_request();
+        fixture.advance_time(2);
+        assert!(!fixture.transport.requests.is_empty(), "write_count={write_count}");
+    }
+}
+
+#[test]
+fn test_requests_that_a_suspension_refused_return_together_after_a_pause() {
+    let mut fixture = create_fixture(256);
+    submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE);
+    let overload = Overload::new(Limit::MigrationWait, Some(GroupId(1)), 2_000, 2_000);
+    answer_all(&mut fixture, &Err(GroupError::Overloaded(overload)));
+    fixture.advance_time(448);
+    fixture.assert_no_request();
+    fixture.advance_time(2);
+    assert_eq!(fixture.transport.requests.len(), MIN_WINDOW_SIZE);
+}
+
+#[test]
 fn test_age_of_large_writes_shrinks_the_window_unless_they_waited_for_their_item() {
     let item = Item::from_json(&format!(r#"{{"padding":{{"S":"{}"}}}}"#, "x".repeat(7_000))).unwrap();
     let mut write = create_write(create_key(1, 0));
