@@ -30,6 +30,7 @@ The date is logged in the entry of its write, so no crash separates them. It sta
 **What remains.** A copy is refused if its gateway is overloaded or reaches no quorum, and so is one that fails authentication. Take a gateway that is cut off and receives attempt 1. In one history
 that is the only request, and in the other its original has applied through another node. The gateway has the same input in both. It could only answer 500 to every write that it sheds, and then no client would ever
 learn that nothing was applied. The SDK's next attempt gets the recorded result or 500 in either case. `test_copy_of_an_applied_first_try_is_not_refused_without_a_quorum` is expected to fail.
+A first attempt also keeps its refusal while its table's deletion is unfinished, and if its token does not match because the table was created again with other keys. An unknown outcome there would also be the answer to every real first attempt, and to all its retries.
 
 **Cost.** The second of two calls with one id and body fails, where it used to apply. C++ and .NET get 500 in place of `ThrottlingException` for writes. A canceled transaction takes one more
 replicated round. A group logs one more key a second for each written table. After a table is created again, writes ask every group for about a second, or for as long as clients' clocks differ, up to 320 s.
