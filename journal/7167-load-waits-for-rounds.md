@@ -6,4 +6,4 @@
 
 **Fix.** A mark says whether its log is backlogged, and the next round then starts after a tenth of the interval.
 
-**Test.** Seed 153, in `sim/tests/regression-seeds.txt`. It has no directed test yet, and a change of the nodes' timing changes what that seed does.
+**Test.** `test_restore_beside_a_backup_does_not_wait_a_round_interval_for_each_backlog` in `crates/sim/src/backup/tests/`, and seed 153 in `sim/tests/regression-seeds.txt`.

@@ -5,7 +5,7 @@ use crate::block::{Block, RangeBlock};
 use crate::cluster::{call_archive, call_group, create_response_error, list_data_groups, read_timestamp, wait_for_map};
 use crate::loading::parse_job_id;
 use crate::manifest::{Base, ObjectNames};
-use crate::scan_progress::{ScanState, ScanStep, ScanSteps};
+use crate::scan_progress::{ScanProgress, ScanState, ScanStep};
 use crate::task::{Task, retry_task};
 use crate::tokens::ScanTokensTask;
 use crate::{Archive, Host, Location, Result};
@@ -17,7 +17,7 @@ use coppicedb_protocol::{
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanTask {
@@ -126,14 +126,14 @@ fn subtract_ranges(mut range: KeyRange, scanned: &BTreeMap<Key, Key>) -> Vec<Key
 }
 
 /// Runs the tasks of `scan` that its stored steps lack, and returns its base with the segments of the tokens. The manifest
-/// of `names` must not have been started before the scan. `steps` must be empty, and receives all steps.
+/// of `names` must not have been started before the scan. `progress` must be empty, and receives all steps.
 pub(crate) async fn scan_base(
     host: &impl Host,
     location: Location,
     names: ObjectNames,
     epoch: TableId,
     scan: ScanState,
-    steps: Rc<ScanSteps>,
+    progress: Rc<RefCell<ScanProgress>>,
 ) -> Result<(Base, Vec<Block>)> {
     let archive = host.open_archive(&location)?;
     let stored_steps = scan.read_steps(&archive).await?;
@@ -146,11 +146,12 @@ pub(crate) async fn scan_base(
             ScanStep::Range(range, _) => _ = scanned.insert(range.start.clone(), range.end.clone()),
         }
     }
-    steps.replace(stored_steps);
+    progress.borrow_mut().steps = stored_steps;
+    let report_error = |message| progress.borrow_mut().error = Some(message);
     let scan_tokens = async |group_id| -> Result<()> {
         let task = Task::ScanTokens(ScanTokensTask { names: names.clone(), epoch, group_id });
-        let segments = retry_task(host, &location, group_id, &task).await?;
-        steps.borrow_mut().push(ScanStep::Tokens(group_id, segments));
+        let segments = retry_task(host, &location, group_id, &task, report_error).await?;
+        progress.borrow_mut().add_step(ScanStep::Tokens(group_id, segments));
         Ok(())
     };
     try_join_all(group_ids.into_iter().map(scan_tokens)).await?;
@@ -160,11 +161,11 @@ pub(crate) async fn scan_base(
         for mut range in ranges.into_iter().flat_map(|range| subtract_ranges(range, &scanned)) {
             while !range.is_empty() {
                 let task = Task::Scan(ScanTask { names: names.clone(), epoch, range: range.clone() });
-                let result: ScanResult = retry_task(host, &location, group_id, &task).await?;
+                let result: ScanResult = retry_task(host, &location, group_id, &task, report_error).await?;
                 let last_file = result.files.last().filter(|_| result.deleted_table_id.is_none());
                 let end = last_file.map_or(&range.end, |file| &file.range.end).clone();
                 let start = std::mem::replace(&mut range.start, end.clone());
-                steps.borrow_mut().push(ScanStep::Range(KeyRange { start, end }, result));
+                progress.borrow_mut().add_step(ScanStep::Range(KeyRange { start, end }, result));
             }
         }
         Ok(())
@@ -173,7 +174,7 @@ pub(crate) async fn scan_base(
     let (mut files, mut token_segments) = (Vec::new(), Vec::new());
     // The base lacks the tables that were deleted up to now, so the earlier points stay with the previous base.
     let mut last_sequence = read_timestamp(host).await?;
-    for step in steps.borrow().iter() {
+    for step in &progress.borrow().steps {
         match step {
             ScanStep::Tokens(_, segments) => token_segments.extend_from_slice(segments),
             ScanStep::Range(_, result) => {

@@ -5,9 +5,9 @@
 //! is loaded or has expired. A repeated transaction needs both the names and the token.
 
 use crate::backup_state::load_backup;
-use crate::block::delete_objects;
 use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::job_cleanup::schedule_cleanup;
 use crate::lease::RENEWAL_INTERVAL;
 use crate::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table};
 use crate::manifest::Manifest;
@@ -252,12 +252,14 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
     if matches!(result, Err(BackupError::Transient(_))) && can_retry {
         return state.save(host).await;
     }
+    if let Some(point) = kind.get_point() {
+        schedule_cleanup(host, state.value.status.job_id, point).await?;
+    }
     state.value.kind = None;
     state.value.status.is_finished = true;
     state.value.status.error = result.err().map(|error| error.to_string());
     state.save(host).await?;
     let Some(point) = kind.get_point() else { return Ok(()) };
-    let archive = host.open_archive(&point.source)?;
-    point.delete_leases(&archive).await?;
-    delete_objects(&archive, &point.temporary_directory, |_| true).await
+    // The cluster may be stopped right after its job.
+    point.delete_job_objects(host).await
 }

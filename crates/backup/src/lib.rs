@@ -17,6 +17,7 @@ mod history;
 mod host;
 mod identities;
 mod job;
+mod job_cleanup;
 mod lease;
 mod loading;
 mod manifest;

@@ -18,7 +18,7 @@ use crate::manifest::{Base, Manifest};
 use crate::point_log::{is_later_point, run_point_log};
 use crate::points::{Sample, Samples};
 use crate::retention::{RetainedBase, record_base};
-use crate::scan_progress::{ScanState, ScanSteps};
+use crate::scan_progress::{ScanProgress, ScanState};
 use crate::segment::UploadTask;
 use crate::state::StoredState;
 use crate::table_times::record_table_times;
@@ -85,7 +85,7 @@ struct Archiver<'a, H: Host> {
     /// The points of the replicated log.
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
-    scan_steps: Rc<ScanSteps>,
+    scan_progress: Rc<RefCell<ScanProgress>>,
     deletion: RefCell<BackgroundWork<'a, u64>>,
     /// The last round archived a backlogged log.
     is_backlogged: Cell<bool>,
@@ -98,7 +98,7 @@ pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: Store
         host,
         pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
-        scan_steps: Rc::default(),
+        scan_progress: Rc::default(),
         deletion: RefCell::new(BackgroundWork::IDLE),
         is_backlogged: Cell::new(false),
     };
@@ -259,13 +259,15 @@ impl<H: Host> Archiver<'_, H> {
             }
             self.publish_points(&mut manifest, backup, cut, &unlogged_ids);
         }
-        backup.problem = failure.as_ref().map(BackupError::to_string);
+        let scan_error = self.scan_progress.borrow().error.clone().filter(|_| manifest.base.is_none());
+        let scan_problem = scan_error.map(|error| format!("the scan of the tables repeats a task: {error}"));
+        backup.problem = failure.as_ref().map(BackupError::to_string).or(scan_problem);
         let names = backup.get_names(manifest.number);
         let manifest_name = manifest.generate_name(self.host, &names);
         history.record_manifest(manifest_name.clone());
         names.check_marker(&archive).await?;
         if let Some(scan) = &mut backup.scan {
-            scan.write_steps(self.host, &archive, &names, &self.scan_steps).await?;
+            scan.write_steps(self.host, &archive, &names, &self.scan_progress).await?;
         }
         manifest.header.get_or_insert_default().is_unconfirmed = backup.is_unconfirmed;
         manifest.write_object(&archive, &manifest_name).await?;
@@ -285,9 +287,9 @@ impl<H: Host> Archiver<'_, H> {
             });
         }
         if let Some(scan) = backup.scan.clone().filter(|_| is_complete && self.base_scan.borrow().is_idle()) {
-            self.scan_steps.take();
-            let (names, steps) = (backup.get_names(scan.first_manifest_number), Rc::clone(&self.scan_steps));
-            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, scan, steps);
+            self.scan_progress.take();
+            let (names, progress) = (backup.get_names(scan.first_manifest_number), Rc::clone(&self.scan_progress));
+            let scan = scan_base(self.host, backup.destination.clone(), names, backup.epoch, scan, progress);
             self.base_scan.borrow_mut().future = Some(scan.boxed_local());
         }
         Ok(manifest.positions)

@@ -19,8 +19,21 @@ pub(crate) enum ScanStep {
     Range(KeyRange, ScanResult),
 }
 
-/// The steps of the current scan, in the order of their completion.
-pub(crate) type ScanSteps = RefCell<Vec<ScanStep>>;
+/// What the current scan has done.
+#[derive(Default)]
+pub(crate) struct ScanProgress {
+    /// In the order of their completion.
+    pub steps: Vec<ScanStep>,
+    /// Why a task is being repeated, unless one has ended since.
+    pub error: Option<String>,
+}
+
+impl ScanProgress {
+    pub fn add_step(&mut self, step: ScanStep) {
+        self.steps.push(step);
+        self.error = None;
+    }
+}
 
 /// A scan that has not yet become a base. The first fields are those of [`crate::manifest::Base`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,15 +54,15 @@ impl ScanState {
         Ok(steps)
     }
 
-    /// Writes those of `steps` that follow the stored ones.
+    /// Writes the steps of `progress` that follow the stored ones.
     pub async fn write_steps(
         &mut self,
         host: &impl Host,
         archive: &impl Archive,
         names: &ObjectNames,
-        steps: &ScanSteps,
+        progress: &RefCell<ScanProgress>,
     ) -> Result<()> {
-        let end_index = steps.borrow().len();
+        let end_index = progress.borrow().steps.len();
         let mut start_index: usize = self.step_blocks.iter().map(|(step_count, _)| step_count).sum();
         if start_index >= end_index {
             return Ok(());
@@ -57,7 +70,7 @@ impl ScanState {
         while let Some((step_count, _)) = self.step_blocks.pop_if(|(count, _)| *count < 2 * (end_index - start_index)) {
             start_index -= step_count;
         }
-        let content = encode(&&steps.borrow()[start_index..]);
+        let content = encode(&&progress.borrow().steps[start_index..]);
         let block = Block::write_object(archive, &names.generate_data_name(host, "steps"), content).await?;
         self.step_blocks.push((end_index - start_index, block));
         Ok(())

@@ -105,17 +105,19 @@ pub(crate) async fn run_task<T: DeserializeOwned>(
     }
 }
 
-/// Runs `task` until it succeeds or fails for good. Each retry uses the next group.
+/// Runs `task` until it succeeds or fails for good. Each retry uses the next group, after `report_error`.
 pub(crate) async fn retry_task<T: DeserializeOwned>(
     host: &impl Host,
     location: &Location,
     mut group_id: GroupId,
     task: &Task,
+    report_error: impl Fn(String),
 ) -> Result<T> {
     let mut try_number = 1;
     loop {
         match run_task(host, location, group_id, task).await {
-            Err(BackupError::Transient(_)) if try_number < MAX_TRY_COUNT => {
+            Err(BackupError::Transient(message)) if try_number < MAX_TRY_COUNT => {
+                report_error(message);
                 host.sleep(compute_backoff(try_number)).await
             }
             result => return result,
@@ -136,7 +138,9 @@ pub(crate) async fn run_tasks<T: DeserializeOwned>(
     let tasks = RefCell::new(tasks.into_iter().enumerate());
     let run_on_group = async |group_id| {
         let tasks = stream::iter(std::iter::from_fn(|| tasks.borrow_mut().next()));
-        let results = tasks.then(async |(index, task)| Ok((index, retry_task(host, location, group_id, &task).await?)));
+        let log_error = |error| tracing::info!(error, "a task of the job starts again");
+        let results = tasks
+            .then(async |(index, task)| Ok((index, retry_task(host, location, group_id, &task, log_error).await?)));
         results.inspect_ok(|_| count_task()).try_collect::<Vec<(usize, T)>>().await
     };
     let results = try_join_all(list_data_groups(&host.get_map()).into_iter().map(run_on_group)).await?;

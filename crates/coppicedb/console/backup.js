@@ -16,6 +16,7 @@ export function listBackupProblems(backup) {
   return [
     ...(backup.problem === null ? [] : [`The backup is not advancing: ${backup.problem}`]),
     ...(backup.deletion_problem === null ? [] : [`Expired backups are not deleted: ${backup.deletion_problem}`]),
+    ...(backup.is_unconfirmed ? ["The backup has an unconfirmed new history; see `coppice backup status`."] : []),
   ];
 }
 

@@ -47,6 +47,7 @@ export interface BackupStatus {
   gaps: { end: number }[];
   problem: string | null;
   deletion_problem: string | null;
+  is_unconfirmed: boolean;
 }
 
 export interface ClusterStatus extends LeafTotals {

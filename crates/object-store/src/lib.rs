@@ -9,9 +9,13 @@ use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{
+    ClientOptions, Error, GetOptions, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::time::{Duration, Instant};
+use std::{collections::VecDeque, ops::Range};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
@@ -19,9 +23,18 @@ const THREAD_COUNT: usize = 2;
 /// The callers retry too, and report a failure meanwhile.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CACHED_CLIENT_COUNT: usize = 4;
-/// It is above the S3 client's own timeout. A listing has this time for each batch.
+/// A listing and a download have this time for each batch. An upload has more, by its size.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(45);
 const LISTING_BATCH_COUNT: usize = 1_000;
+const DOWNLOAD_BATCH_BYTES: usize = 128 << 10;
+/// The most memory that a download takes before its bytes arrive.
+const MAX_RESERVED_BYTES: u64 = 64 << 20;
+/// The bounds of the bytes per second that an upload must reach. It shows no progress, and shares its link with those
+/// of all other groups.
+const MIN_UPLOAD_RATE: u64 = 8 << 10;
+const MAX_UPLOAD_RATE: u64 = 256 << 10;
+/// After a timeout, the required rate falls by this factor. It rises to this fraction of a rate that was reached.
+const UPLOAD_RATE_DIVISOR: u64 = 4;
 /// A request that a volume blocks keeps its thread after its timeout. This limit leaves threads for other locations.
 const MAX_REQUEST_COUNT: usize = 100;
 
@@ -39,6 +52,8 @@ pub struct ObjectArchive {
     store: Arc<dyn ObjectStore>,
     request_permits: Arc<Semaphore>,
     request_timeout: Duration,
+    /// The bytes per second below which an upload times out.
+    upload_rate: Arc<AtomicU64>,
 }
 
 #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
@@ -46,6 +61,7 @@ fn open_bucket(bucket_and_prefix: &str, access: &S3Access) -> object_store::Resu
     tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
     let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
     let mut builder = AmazonS3Builder::new()
+        .with_client_options(ClientOptions::new().with_timeout_disabled())
         .with_bucket_name(bucket)
         .with_region(&access.region)
         .with_access_key_id(&access.access_key_id)
@@ -95,6 +111,7 @@ impl ObjectArchive {
             store: store.map_err(|error| create_error(&error.to_string()))?,
             request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
             request_timeout: REQUEST_TIMEOUT,
+            upload_rate: Arc::new(AtomicU64::new(MAX_UPLOAD_RATE)),
         };
         clients.push_front(client.clone());
         clients.truncate(MAX_CACHED_CLIENT_COUNT);
@@ -104,15 +121,19 @@ impl ObjectArchive {
     async fn run_request<T: Send + 'static, F: Future<Output = object_store::Result<T>> + Send + 'static>(
         &self,
         name: &str,
+        timeout: Duration,
         create_request: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
     ) -> Result<T> {
         let url = format!("{}/{name}", self.location.url.trim_end_matches('/'));
         let path = Path::parse(name).map_err(|error| BackupError::Permanent(format!("{url}: {error}")))?;
         let request = create_request(Arc::clone(&self.store), path);
-        let (permits, timeout) = (Arc::clone(&self.request_permits), self.request_timeout);
+        let permits = Arc::clone(&self.request_permits);
+        // A request to a volume cannot be canceled, so it keeps its permit.
+        let is_cancelable = self.location.url.starts_with("s3:");
         let run_with_permit = async move {
             let permit = permits.acquire_owned().await;
-            RUNTIME.spawn(async move { (request.await, permit).0 }).await.expect("a panic ends the process")
+            let request = async move { (request.await, permit).0 };
+            if is_cancelable { request.await } else { RUNTIME.spawn(request).await.expect("a panic ends the process") }
         };
         let result = RUNTIME.spawn(async move { tokio::time::timeout(timeout, run_with_permit).await }).await;
         let Ok(result) = result.expect("a panic ends the process") else {
@@ -130,18 +151,47 @@ impl ObjectArchive {
 
 impl Archive for ObjectArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
-        self.run_request(name, async move |store, path| store.put(&path, content.into()).await.map(drop)).await
+        let (size_bytes, rate) = (content.len() as f64, self.upload_rate.load(Ordering::Relaxed));
+        let timeout = self.request_timeout + Duration::from_secs_f64(size_bytes / rate as f64);
+        let started_at = Instant::now();
+        let result =
+            self.run_request(name, timeout, async move |store, path| store.put(&path, content.into()).await).await;
+        let elapsed = started_at.elapsed();
+        if result.is_ok() {
+            let reached_rate = (size_bytes / elapsed.as_secs_f64()) as u64;
+            self.upload_rate.fetch_max(MAX_UPLOAD_RATE.min(reached_rate / UPLOAD_RATE_DIVISOR), Ordering::Relaxed);
+        } else if elapsed >= timeout {
+            self.upload_rate.fetch_min(MIN_UPLOAD_RATE.max(rate / UPLOAD_RATE_DIVISOR), Ordering::Relaxed);
+        }
+        result.map(drop)
     }
 
     async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         let offset = range.as_ref().map(|range| range.start);
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        self.run_request(name, async move |store, path| match store.get_opts(&path, options).await {
-            Ok(response) => response.bytes().await,
-            Err(_) if Some(store.head(&path).await?.size) <= offset => Ok(Bytes::new()),
+        let start_download = async move |store: Arc<dyn ObjectStore>, path| match store.get_opts(&path, options).await {
+            Ok(response) if matches!(response.payload, GetResultPayload::Stream(_)) => {
+                let content =
+                    Vec::with_capacity(MAX_RESERVED_BYTES.min(response.range.end - response.range.start) as usize);
+                Ok((content, Some(response.into_stream())))
+            }
+            Ok(response) => Ok((response.bytes().await?.into(), None)),
+            Err(_) if Some(store.head(&path).await?.size) <= offset => Ok((Vec::new(), None)),
             Err(error) => Err(error),
-        })
-        .await
+        };
+        let (mut content, mut body) = self.run_request(name, self.request_timeout, start_download).await?;
+        while let Some(mut chunks) = body {
+            let read_batch = async move |_, _| {
+                let end_offset = content.len() + DOWNLOAD_BATCH_BYTES;
+                while content.len() < end_offset {
+                    let Some(chunk) = chunks.try_next().await? else { return Ok((content, None)) };
+                    content.extend_from_slice(&chunk);
+                }
+                Ok((content, Some(chunks)))
+            };
+            (content, body) = self.run_request(name, self.request_timeout, read_batch).await?;
+        }
+        Ok(content.into())
     }
 
     async fn list_objects_after(&self, directory: &str, after: &str) -> Result<Vec<ObjectInfo>> {
@@ -157,7 +207,7 @@ impl Archive for ObjectArchive {
                 let batch: Vec<_> = listing.by_ref().take(LISTING_BATCH_COUNT).try_collect().await?;
                 Ok((batch, listing))
             };
-            let (batch, remainder) = self.run_request(directory, read_batch).await?;
+            let (batch, remainder) = self.run_request(directory, self.request_timeout, read_batch).await?;
             let is_last = batch.len() < LISTING_BATCH_COUNT;
             objects
                 .extend(batch.into_iter().map(|meta| ObjectInfo { name: meta.location.into(), size_bytes: meta.size }));
@@ -171,7 +221,7 @@ impl Archive for ObjectArchive {
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
-        self.run_request(name, async |store, path| match store.delete(&path).await {
+        self.run_request(name, self.request_timeout, async |store, path| match store.delete(&path).await {
             Err(Error::NotFound { .. }) => Ok(()),
             result => result,
         })
@@ -182,7 +232,9 @@ impl Archive for ObjectArchive {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{fs, process::Command};
+    use std::io::{BufRead, BufReader, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::{fs, process::Command, thread};
 
     fn open_temporary_archive() -> (tempfile::TempDir, ObjectArchive) {
         let directory = tempfile::TempDir::new().unwrap();
@@ -198,6 +250,49 @@ mod tests {
         let archive = ObjectArchive { request_timeout: Duration::from_millis(50), ..archive };
         let error = RUNTIME.block_on(archive.get_object("blocked", None)).unwrap_err();
         assert!(matches!(&error, BackupError::Transient(text) if text.contains("timeout=50ms")), "error={error:?}");
+    }
+
+    const HEADERS: &str = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nLast-Modified: Fri, 08 Jan 2027 12:00:00 GMT\r\n";
+
+    /// Returns a bucket whose server calls `respond` after the headers of its first request.
+    fn open_mock_bucket(
+        request_timeout: Duration,
+        respond: impl FnOnce(BufReader<TcpStream>) + Send + 'static,
+    ) -> ObjectArchive {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+        thread::spawn(move || {
+            let mut stream = BufReader::new(listener.accept().unwrap().0);
+            stream.by_ref().lines().map_while(|line| line.ok()).find(String::is_empty);
+            respond(stream);
+        });
+        let [region, access_key_id, secret_access_key] = ["us-east-1", "dummy", "dummy"].map(String::from);
+        let s3_access = Some(S3Access { endpoint, region, access_key_id, secret_access_key });
+        let archive = ObjectArchive::open(&Location { url: "s3://bucket".into(), s3_access }).unwrap();
+        ObjectArchive { request_timeout, ..archive }
+    }
+
+    #[test]
+    fn test_download_that_makes_progress_outlasts_the_timeout() {
+        const BATCH_COUNT: usize = 60;
+        let archive = open_mock_bucket(Duration::from_secs(5), |mut stream| {
+            write!(stream.get_mut(), "{HEADERS}Content-Length: {}\r\n\r\n", BATCH_COUNT * DOWNLOAD_BATCH_BYTES)
+                .unwrap();
+            for _ in 0..BATCH_COUNT {
+                thread::sleep(Duration::from_millis(100));
+                stream.get_mut().write_all(&vec![7; DOWNLOAD_BATCH_BYTES]).unwrap();
+            }
+        });
+        let content = RUNTIME.block_on(archive.get_object("object", None)).unwrap();
+        assert!(content == vec![7; BATCH_COUNT * DOWNLOAD_BATCH_BYTES], "size_bytes={}", content.len());
+    }
+
+    #[test]
+    fn test_upload_that_times_out_gives_the_next_one_more_time() {
+        let archive = open_mock_bucket(Duration::from_millis(50), |mut stream| _ = stream.read_to_end(&mut Vec::new()));
+        let error = RUNTIME.block_on(archive.put_object("object", vec![7; 1_000].into())).unwrap_err();
+        assert!(error.to_string().contains("no answer within"), "error={error:?}");
+        assert_eq!(archive.upload_rate.load(Ordering::Relaxed), MAX_UPLOAD_RATE / UPLOAD_RATE_DIVISOR);
     }
 
     #[test]

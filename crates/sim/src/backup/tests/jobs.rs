@@ -9,6 +9,14 @@ use std::cell::{Cell, RefCell};
 use std::{collections::BTreeMap, rc::Rc};
 
 impl BackupCheck {
+    async fn check_job_objects_deleted(&self) -> Result<()> {
+        self.sleep_seconds(10).await;
+        let objects = self.host.archive.objects.borrow();
+        let remaining_name = objects.keys().find(|name| name.starts_with("temporary") || name.starts_with("leases"));
+        ensure!(remaining_name.is_none(), "the restore has left remaining_name={remaining_name:?}");
+        Ok(())
+    }
+
     pub(super) fn delay_data_reads(&self, seconds: u64) {
         let is_data_read = |method: &str, name: &str| method == "GET" && name.starts_with("data");
         self.intercept_requests(move |method, name| {
@@ -321,11 +329,7 @@ fn test_restore_completes_although_all_nodes_are_killed_in_each_of_its_phases() 
         }
         check.wait_for_job().await?;
         check.check_items(TABLE_NAME, &keys).await?;
-        check.sleep_seconds(10).await;
-        let objects = check.host.archive.objects.borrow();
-        let remaining_name = objects.keys().find(|name| name.starts_with("temporary") || name.starts_with("leases"));
-        ensure!(remaining_name.is_none(), "the restore has left remaining_name={remaining_name:?}");
-        Ok(())
+        check.check_job_objects_deleted().await
     });
 }
 
@@ -347,6 +351,44 @@ fn test_restore_reads_the_changes_of_a_hot_item_in_steps() {
         let (read_bytes, run_bytes) =
             (check.host.archive.max_run_read_bytes.get(), BackupConfig::default().object_bytes);
         ensure!((1..run_bytes as u64 * 3 / 4).contains(&read_bytes), "read_bytes={read_bytes}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_objects_of_a_restore_are_deleted_after_an_outage_at_its_end() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.intercept_requests(|method, _| match method {
+            "DELETE" => Err(BackupError::Transient("the test's outage".into())),
+            _ => Ok(Duration::ZERO),
+        });
+        check.check_restored_items(None, &[1]).await?;
+        check.restart_cluster(|| ()).await;
+        check.sleep_seconds(10).await;
+        check.end_interception();
+        check.check_job_objects_deleted().await
+    });
+}
+
+#[test]
+fn test_restore_beside_a_backup_does_not_wait_a_round_interval_for_each_backlog() {
+    let limit_log = |profile: &mut Profile| profile.partition.max_change_log_bytes = 800_000;
+    run_test_with_profile(TEST_TIMEOUT, limit_log, async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..80 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 50_000, None)).await?;
+        }
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        let started_at = check.simulation.get_time();
+        check.check_restored_items(None, &Vec::from_iter(0..80)).await?;
+        // The items fill a job's share of the log about 14 times.
+        let interval_count =
+            (check.simulation.get_time() - started_at).div_duration_f64(BackupConfig::default().round_interval);
+        ensure!(interval_count < 7.0, "interval_count={interval_count}");
         Ok(())
     });
 }

@@ -276,3 +276,19 @@ fn test_scan_of_one_leaf_ends_although_no_coordinator_lasts_as_long() {
         check.check_restored_items(None, &Vec::from_iter(0..20)).await.map(drop)
     });
 }
+
+#[test]
+fn test_first_scan_reports_a_task_that_it_repeats() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.intercept_requests(|_, name| match name.contains("-base-") {
+            true => Err(BackupError::Transient("the test's timeout".into())),
+            false => Ok(Duration::ZERO),
+        });
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_for_problem("repeats a task: the test's timeout").await?;
+        check.end_interception();
+        ensure!(check.wait_until_archived().await?.problem.is_none());
+        Ok(())
+    });
+}

@@ -1,0 +1,58 @@
+//! Deletes the leases and the temporary objects of ended jobs, and repeats that until their source answers.
+
+use crate::block::delete_objects;
+use crate::job::{JOB_STATE_NAME, Job};
+use crate::replay::ArchivedPoint;
+use crate::state::{StoredState, load_state, open_state_table};
+use crate::{BackupError, Host, Result};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) const CLEANUP_STATE_NAME: &str = "job-cleanup";
+const MAX_PENDING_COUNT: usize = 16;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The points of the jobs whose objects are not yet deleted, by job id.
+pub(crate) type PendingCleanups = BTreeMap<u64, ArchivedPoint>;
+
+/// Precedes the end of the job `job_id`, which removes `point` from the job's state.
+pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &ArchivedPoint) -> Result<()> {
+    let mut state =
+        StoredState::<PendingCleanups>::load(host, open_state_table(host).await?, CLEANUP_STATE_NAME).await?;
+    state.value.insert(job_id, point.clone());
+    if state.value.len() > MAX_PENDING_COUNT {
+        state.value.pop_first();
+    }
+    state.save(host).await
+}
+
+impl ArchivedPoint {
+    pub(crate) async fn delete_job_objects(&self, host: &impl Host) -> Result<()> {
+        let archive = host.open_archive(&self.source)?;
+        self.delete_leases(&archive).await?;
+        delete_objects(&archive, &self.temporary_directory, |_| true).await
+    }
+}
+
+pub(crate) async fn run_cleanups(host: &impl Host, mut state: StoredState<PendingCleanups>) -> Result<()> {
+    if state.value.is_empty() {
+        return Ok(());
+    }
+    let job: Job = load_state(host, JOB_STATE_NAME).await?;
+    let pending_count = state.value.len();
+    for (job_id, point) in state.value.clone() {
+        if job_id < job.status.job_id || (job_id == job.status.job_id && job.kind.is_none()) {
+            match point.delete_job_objects(host).await {
+                Err(BackupError::Transient(_)) => continue,
+                Err(error) => tracing::warn!(%error, job_id, "the job's lease and temporary objects are not deleted"),
+                Ok(()) => {}
+            }
+            state.value.remove(&job_id);
+        }
+    }
+    if state.value.len() < pending_count {
+        return state.save(host).await;
+    }
+    host.sleep(RETRY_INTERVAL).await;
+    Ok(())
+}
