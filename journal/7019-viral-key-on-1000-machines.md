@@ -26,6 +26,8 @@ Only the timing of requests and of optional transfers changes.
 | Viral key, before (entry 640) | 22% | 8% | 9% | Not counted |
 | Viral key, after | 2.2% | Under 0.01% | 0 | 3 |
 
+The new table's rate keeps the median node 90% busy once it has spread. Its failures were at 0.004% in second 24, when the run ended.
+
 **Cost.** On a large cluster, the requests for an overloaded group can wait 2 s where they waited 0.5 s, so the first seconds of its recovery can refuse more. In three seeds of cold tables on 256 nodes, 1,323, 321 and 180 requests/s failed
 in the first 5 s, against 2,423, 279 and 196.
 

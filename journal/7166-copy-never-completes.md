@@ -7,6 +7,8 @@
 **Fix.** After 16 chunks at that limit, the source throttles the range to 2 MB of writes for each chunk (`migration/throttle.rs`), and keeps its chunks at the limit. A transaction is charged at its prepare, since many prepares
 can precede the first commit. Other writes wait in order, and are not refused. The throttle lapses 2 s after the last chunk, and while the copy waits for `--migration-rate`.
 
+The independent test's leaf then moved in 4.4 s, and no request failed.
+
 **Why it is safe.** A throttled request has not been executed and holds nothing, like one that waits for a seal. Commits and releases are never throttled, and the throttle is only in memory.
 
 **Cost.** Such a range takes about a fifth of the copy's rate until it is sealed.
