@@ -417,7 +417,9 @@ impl Engine for RocksEngine {
         }
         (self.metadata_queue.remove_obsolete_files().and_then(|()| remove_obsolete_manifest_copies(&self.directory)))
             .map_err(|error| StorageError::from_io("cannot remove an obsolete copy of metadata", &error))?;
-        self.compactor.enable_jobs();
+        if !crate::overlay::is_overlay(&self.directory) {
+            self.compactor.enable_jobs();
+        }
         self.table_files
             .allow_deletions()
             .map_err(|error| StorageError::from_io("cannot remove an obsolete table", &error))

@@ -12,6 +12,7 @@ use std::time::Instant;
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
 use crate::DiskBudget;
+use crate::overlay::is_overlay;
 use crate::read_confirmation::{UNREADABLE_EXTENSION, confirm_result, is_unreadable, retry_read};
 use crate::start_reserve::{release_log_reserve, restore_reserve};
 
@@ -53,7 +54,7 @@ impl FileSystem for LogDirectory {
             let entry = entry?;
             let name = entry.file_name();
             if let Some(file_number) = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()) {
-                files.push((file_number, entry.metadata()?.len()));
+                files.push((file_number, entry.path().metadata()?.len()));
             }
         }
         Ok(files)
@@ -61,7 +62,9 @@ impl FileSystem for LogDirectory {
 
     fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
         let path = self.get_segment_path(file_number);
-        let file = OpenOptions::new().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let is_borrowed = path.is_symlink() && is_overlay(&self.path.with_file_name(crate::STORE_DIRECTORY_NAME));
+        let file =
+            OpenOptions::new().read(true).write(!is_borrowed).create(!is_borrowed).truncate(false).open(&path)?;
         // EINVAL means that the file system has no direct I/O. The syncs make buffered writes equally durable.
         #[cfg(target_os = "linux")]
         match rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT) {
@@ -73,6 +76,7 @@ impl FileSystem for LogDirectory {
         Ok(Box::new(SegmentFile {
             file,
             path,
+            is_borrowed,
             has_unreadable_sector: false,
             busy_microseconds: Arc::clone(&self.busy_microseconds),
         }))
@@ -126,6 +130,8 @@ pub(crate) fn ignore_not_found(result: io::Result<()>) -> io::Result<()> {
 struct SegmentFile {
     file: fs::File,
     path: PathBuf,
+    /// It is a link of an overlay, and is open only for reading.
+    is_borrowed: bool,
     has_unreadable_sector: bool,
     busy_microseconds: Arc<AtomicU64>,
 }
@@ -157,10 +163,16 @@ impl File for SegmentFile {
     }
 
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        // A process writes only to segments whose contents are not needed.
+        if std::mem::take(&mut self.is_borrowed) {
+            fs::remove_file(&self.path)?;
+            self.file = fs::File::create_new(&self.path)?;
+        }
         self.time_operation(|file| file.write_all_at(data, offset))
     }
 
     fn sync_data(&mut self) -> io::Result<()> {
-        self.time_operation(fs::File::sync_data)
+        // A read-only file system can refuse the call.
+        if self.is_borrowed { Ok(()) } else { self.time_operation(fs::File::sync_data) }
     }
 }

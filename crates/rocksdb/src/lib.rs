@@ -12,6 +12,7 @@ mod lookup;
 mod marker;
 mod metadata_copy;
 mod options;
+mod overlay;
 mod quarantine;
 mod read_confirmation;
 mod read_monitor;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 pub use budget::DiskBudget;
 use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
 pub use marker::get_default_runtime_directory;
+pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
 
 use crate::engine::RocksEngine;
@@ -42,6 +44,8 @@ use crate::metadata_copy::MetadataCopy;
 pub const LOG_DIRECTORY_NAME: &str = "log";
 /// The entry of a data directory that holds RocksDB's files.
 pub const STORE_DIRECTORY_NAME: &str = "store";
+
+const LOCK_FILE_NAME: &str = "lock";
 
 /// How table files are read and written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +77,7 @@ pub fn open_disk(
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
+    check_hard_links(&data_directory).map_err(describe_error)?;
     // An earlier process can have been killed between the creation of the two directories and the sync of their
     // entries.
     fs::File::open(&data_directory).and_then(|directory| directory.sync_all()).map_err(describe_error)?;
@@ -122,7 +127,24 @@ fn create_durable_directory(path: &Path) -> io::Result<()> {
 }
 
 fn lock_directory(data_directory: &Path) -> io::Result<DirectoryLock> {
-    let file = fs::File::create(data_directory.join("lock"))?;
+    take_lock(fs::File::create(data_directory.join(LOCK_FILE_NAME))?)
+}
+
+/// Fails if the file system of the locked `data_directory` has no hard links, which checkpoints and the scrubber need.
+fn check_hard_links(data_directory: &Path) -> io::Result<()> {
+    let path = data_directory.join(LOCK_FILE_NAME);
+    let link_path = path.with_extension("link");
+    let result = fs::hard_link(path, &link_path);
+    fs::remove_file(link_path).ok();
+    match result {
+        Err(error) if matches!(error.raw_os_error(), Some(libc::EPERM | libc::ENOTSUP | libc::ENOSYS)) => {
+            Err(io::Error::other(format!("it needs a file system with hard links, such as ext4 or XFS: {error}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn take_lock(file: fs::File) -> io::Result<DirectoryLock> {
     match file.try_lock() {
         Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another process is using it")),

@@ -122,7 +122,7 @@ pub(super) fn restore_tail(table_path: &Path) -> io::Result<bool> {
     }
     if !file.read_bytes(offset..file.size_bytes).is_ok_and(|actual| actual == tail) {
         tracing::error!(path = %table_path.display(), "restoring the damaged metadata of a table file from its copy");
-        fs::File::options().write(true).open(table_path)?.set_len(size_bytes)?;
+        crate::overlay::open_table_for_writing(table_path)?.set_len(size_bytes)?;
         write_durably(table_path, offset, tail)?;
     }
     Ok(true)

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
-use std::{fs, io, mem};
+use std::{io, mem};
 
 pub(crate) use adapter::listen_for_corruption;
 use coppicedb_storage::{DamageId, DamagedRange, StorageError};
@@ -55,7 +55,7 @@ pub(crate) fn is_count_mismatch(message: &str) -> bool {
 fn write_durably(path: &Path, offset: u64, data: &[u8]) -> io::Result<()> {
     // The write of part of a page would otherwise store the rest of a page that is damaged in the cache.
     crate::read_confirmation::evict_cached_pages(path)?;
-    let file = fs::File::options().write(true).open(path)?;
+    let file = crate::overlay::open_table_for_writing(path)?;
     file.write_all_at(data, offset)?;
     file.sync_data()
 }

@@ -102,7 +102,8 @@ impl SpareFiles {
             paths.push(path.to_owned());
             return Ok(());
         }
-        let metadata = path.metadata()?;
+        // A symbolic link is small, and so never becomes a spare.
+        let metadata = path.symlink_metadata()?;
         if metadata.nlink() > 1 || metadata.len() < SHRINK_STEP_BYTES {
             return fs::remove_file(path);
         }

@@ -5,6 +5,7 @@ mod durability;
 mod interception;
 mod io_errors;
 mod metadata_copies;
+mod overlay;
 mod table_repair;
 
 use std::collections::BTreeMap;

@@ -1,28 +1,47 @@
 //! Opens the data directories that a salvage reads.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
-use coppicedb_rocksdb::{LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, TableIo, open_disk};
+use coppicedb_rocksdb::{
+    LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo, create_overlay, open_disk,
+};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
+use tempfile::TempDir;
 
 const MEMORY_BYTES: u64 = 64 << 20;
 
+/// The temporary directories through which the data directories are read, and so left unchanged.
+#[derive(Default)]
+pub struct Overlays(Vec<(TempDir, SourceLock)>);
+
+impl Overlays {
+    fn add_overlay(&mut self, source_directory: &Path) -> Result<PathBuf> {
+        let directory = tempfile::tempdir().context("cannot create a directory in TMPDIR")?;
+        let lock = create_overlay(source_directory, directory.path())
+            .with_context(|| format!("cannot read {}", source_directory.display()))?;
+        let path = directory.path().to_owned();
+        self.0.push((directory, lock));
+        Ok(path)
+    }
+}
+
 /// Opens each of `data_directories` with the shards and the quarantined data in it. Leaves out what is too damaged to
 /// open, with a warning, and nodes that never joined a cluster. Returns the current nodes and the quarantined ones.
-pub fn open_nodes(data_directories: &[PathBuf]) -> Result<(Vec<Node>, Vec<Node>)> {
+pub fn open_nodes(data_directories: &[PathBuf], overlays: &mut Overlays) -> Result<(Vec<Node>, Vec<Node>)> {
     let runtime_directory = tempfile::tempdir()?;
     let mut nodes = Vec::new();
     let mut quarantined_nodes = Vec::new();
     for data_directory in data_directories {
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
+            let overlay = overlays.add_overlay(&directory)?;
             let disk =
-                open_disk(&directory, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
+                open_disk(&overlay, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
             let config = StorageConfig::from_memory_budget(MEMORY_BYTES);
             match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {

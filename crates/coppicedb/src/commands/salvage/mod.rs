@@ -1,6 +1,6 @@
 //! `coppice salvage`: copies the tables in the data directories of stopped nodes to another cluster.
 //!
-//! Invariant: it changes no replica of the old cluster and no table that exists in the new one, so it can be repeated.
+//! Invariant: it changes no file of the old cluster and no table that exists in the new one, so it can be repeated.
 
 mod directories;
 mod item_json;
@@ -31,7 +31,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct SalvageOptions {
-    /// Data directory of a stopped node of the old cluster, or a copy of it; repeat it for each node that is left
+    /// Data directory of a stopped node of the old cluster, which is only read; repeat it for each node that is left
     #[arg(long, env = "COPPICE_DATA_DIR", value_name = "DIR", required = true)]
     data_dir: Vec<PathBuf>,
     /// Copy the rest although some key ranges have no complete replica in the directories
@@ -53,7 +53,8 @@ struct Batch {
 }
 
 pub fn run_salvage(options: &SalvageOptions) -> Result<()> {
-    let (nodes, quarantined_nodes) = directories::open_nodes(&options.data_dir)?;
+    let mut overlays = directories::Overlays::default();
+    let (nodes, quarantined_nodes) = directories::open_nodes(&options.data_dir, &mut overlays)?;
     let mut salvage = Salvage::new(nodes, quarantined_nodes, || thread::sleep(DAMAGE_POLL_INTERVAL))?;
     let mut report = SalvageReport::new(&salvage);
     if let Some(missing_data) = report.describe_missing_data().filter(|_| !options.allow_missing_ranges) {

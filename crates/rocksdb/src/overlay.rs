@@ -1,0 +1,65 @@
+//! A data directory that shows the files of another one, so that a salvage can recover it without changing it.
+//!
+//! Its tables and log segments are symbolic links, and nothing is compacted, so it needs little space.
+//!
+//! Invariant: no write goes through a link. A table is first replaced with a copy, and a free segment with an empty file.
+
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::{fs, io};
+
+use crate::file_system::DirectoryLock;
+use crate::{LOCK_FILE_NAME, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, take_lock};
+
+/// An empty file in the store of an overlay.
+const MARKER_NAME: &str = "overlay";
+
+/// Keeps nodes from starting on the source of an overlay, until it is dropped.
+pub struct SourceLock {
+    _lock: Option<DirectoryLock>,
+}
+
+/// Fills the empty `overlay_directory` for [`crate::open_disk`]. `source_directory` can be read-only.
+pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::Result<SourceLock> {
+    let source_directory = source_directory.canonicalize()?;
+    let lock = match fs::File::open(source_directory.join(LOCK_FILE_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        result => Some(take_lock(result?)?),
+    };
+    for directory_name in [LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME] {
+        let directory = overlay_directory.join(directory_name);
+        fs::create_dir(&directory)?;
+        for entry in fs::read_dir(source_directory.join(directory_name))? {
+            let entry = entry?;
+            let (source_path, path) = (entry.path(), directory.join(entry.file_name()));
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let has_suffix = [".segment", ".sst", ".metadata"].iter().any(|suffix| name.ends_with(suffix));
+            if has_suffix || ["checkpoint", "CURRENT"].contains(&&*name) {
+                symlink(source_path, path)?;
+            } else if name.starts_with("MANIFEST-") || ["checkpoint.pending", "DAMAGED"].contains(&&*name) {
+                // These can be opened for writing. One that is unreadable stays as a truncated file.
+                match fs::copy(source_path, &path) {
+                    Err(error) if !crate::read_confirmation::is_unreadable(&error) => return Err(error),
+                    _ => fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?,
+                }
+            }
+        }
+    }
+    fs::write(overlay_directory.join(STORE_DIRECTORY_NAME).join(MARKER_NAME), "")?;
+    Ok(SourceLock { _lock: lock })
+}
+
+pub(crate) fn is_overlay(store_directory: &Path) -> bool {
+    store_directory.join(MARKER_NAME).exists()
+}
+
+/// Opens the table file `path` for writing. A link of an overlay is first replaced with a copy.
+pub(crate) fn open_table_for_writing(path: &Path) -> io::Result<fs::File> {
+    if path.is_symlink() && path.parent().is_some_and(is_overlay) {
+        let mut source = fs::File::open(path)?;
+        let copy_path = path.with_extension("detached");
+        io::copy(&mut source, &mut fs::File::create(&copy_path)?)?;
+        fs::rename(copy_path, path)?;
+    }
+    fs::File::options().write(true).open(path)
+}
