@@ -12,15 +12,8 @@ pub fn list_member_indexes(cluster: &mut Cluster, group_id: GroupId) -> Vec<usiz
 #[test]
 #[should_panic(expected = "known issue 20")]
 fn test_transaction_does_not_need_a_group_that_has_none_of_its_items() {
-    let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
-    let table = Table::create_table(&mut cluster);
-    let item_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
-    let ledger_id = cluster.get_node(0).get_map().tables[&coppicedb_model::TableId::LEDGER].root_group_id;
-    let mut lost_indexes = list_member_indexes(&mut cluster, ledger_id);
-    lost_indexes.sort_by_key(|index| item_indexes.contains(index));
-    lost_indexes.truncate(2);
+    let (mut cluster, table, gateway, lost_indexes) = lost_ledger::create_separate_groups();
     lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
-    let gateway = cluster.iterate_nodes().next().unwrap().0;
     for token in 0..100 {
         table.put_items(&mut cluster, gateway, 0..1, 0);
         let result = cluster.execute_request(gateway, table.create_transaction(token, vec![table.create_write(1, 1)]));

@@ -7,7 +7,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns a cluster, a table, a gateway, and two other nodes that are a majority of the ledger's root group and a
 /// minority of the table's group.
-fn create_separate_groups() -> (Cluster, Table, usize, Vec<usize>) {
+pub fn create_separate_groups() -> (Cluster, Table, usize, Vec<usize>) {
     let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
     let table = Table::create_table(&mut cluster);
     let item_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
