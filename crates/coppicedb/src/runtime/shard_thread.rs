@@ -56,15 +56,22 @@ fn check_gateway_directory(node: &Node) -> anyhow::Result<()> {
 
 /// Runs `run_task` on a new thread with a runtime of its own.
 fn spawn_runtime_thread(name: String, run_task: impl AsyncFnOnce() + Send + 'static) -> io::Result<()> {
+    let (result_sender, result_receiver) = std::sync::mpsc::channel();
     let run_thread = move || {
         enable_thread_cache();
-        let runtime = create_runtime().expect("cannot create an event loop");
+        let runtime = match create_runtime() {
+            Ok(runtime) => runtime,
+            Err(error) => return result_sender.send(error).unwrap_or_default(),
+        };
+        drop(result_sender);
         // A spawned task takes its turn in the run queue, whereas the future of `block_on` is polled out of order. It
         // is unconstrained because a turn of the core loop must write to every peer.
         let task = runtime.spawn_local(tokio::task::unconstrained(async move { run_task().await }));
         runtime.block_on(task).expect("a panic ends the process");
     };
-    thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run_thread).map(drop)
+    thread::Builder::new().name(name).stack_size(STACK_BYTES).spawn(run_thread)?;
+    let Ok(error) = result_receiver.recv() else { return Ok(()) };
+    Err(io::Error::new(error.kind(), format!("cannot create an event loop: {error}; check LimitNOFILE")))
 }
 
 impl ShardThread {
