@@ -36,7 +36,8 @@ pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::
             let has_suffix = [".segment", ".sst", ".metadata"].iter().any(|suffix| name.ends_with(suffix));
             if has_suffix || ["checkpoint", "CURRENT"].contains(&&*name) {
                 symlink(source_path, path)?;
-            } else if name.starts_with("MANIFEST-") || ["checkpoint.pending", "DAMAGED"].contains(&&*name) {
+            } else if name.contains("MANIFEST-") || ["checkpoint.pending", "DAMAGED", "saved-CURRENT"].contains(&&*name)
+            {
                 // These can be opened for writing. One that is unreadable stays as a truncated file.
                 match fs::copy(source_path, &path) {
                     Err(error) if !crate::read_confirmation::is_unreadable(&error) => return Err(error),

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use super::TABLE_SUFFIX;
+use crate::file_system::ignore_not_found;
 use crate::read_confirmation::{DeviceFile, confirm_unreadable, is_invalid, is_unreadable};
 
 const SAVED_PREFIX: &str = "saved-";
@@ -36,7 +37,7 @@ pub(crate) fn remove_obsolete_manifest_copies(directory: &Path) -> io::Result<()
         if let Some(original_name) = name.strip_suffix(COPY_SUFFIX)
             && !directory.join(original_name).try_exists()?
         {
-            crate::file_system::ignore_not_found(fs::remove_file(directory.join(name)))?;
+            ignore_not_found(fs::remove_file(directory.join(name)))?;
         }
     }
     Ok(())
@@ -69,14 +70,16 @@ pub(super) fn repair_current_file(directory: &Path) -> io::Result<()> {
     file.write_all(&encode_contents(last_number))?;
     file.sync_data()?;
     fs::rename(new_path, path)?;
-    fs::File::open(directory)?.sync_all()
+    sync_directory(directory)
 }
 
-/// Second names of the manifests and of the file that selects one, until it is dropped.
+/// Second names of the manifests and of the file that selects one, during an attempt to open the store.
+///
+/// Invariant: the second name of `CURRENT` is durably created last and removed first. While it exists, no attempt has
+/// succeeded since the save, and so no table file was deleted or added by a checkpoint.
 pub(super) struct SavedManifest {
     directory: PathBuf,
-    /// [`CURRENT_FILE_NAME`] is the last.
-    names: Vec<String>,
+    manifest_names: Vec<String>,
 }
 
 pub(super) fn list_names(directory: &Path, prefix: &str) -> io::Result<Vec<String>> {
@@ -84,35 +87,49 @@ pub(super) fn list_names(directory: &Path, prefix: &str) -> io::Result<Vec<Strin
     Ok(names.collect::<io::Result<Vec<_>>>()?.into_iter().filter(|name| name.starts_with(prefix)).collect())
 }
 
-impl SavedManifest {
-    /// Fails in a new store, and can fail on a full disk.
-    pub fn save_files(directory: &Path) -> io::Result<Self> {
-        list_names(directory, SAVED_PREFIX)?.iter().try_for_each(|name| fs::remove_file(directory.join(name)))?;
-        let mut names = list_names(directory, MANIFEST_PREFIX)?;
-        names.push(CURRENT_FILE_NAME.to_owned());
-        let saved = Self { directory: directory.to_owned(), names };
-        saved.names.iter().try_for_each(|name| fs::hard_link(directory.join(name), saved.get_saved_path(name)))?;
-        Ok(saved)
-    }
-
-    fn get_saved_path(&self, name: &str) -> PathBuf {
-        self.directory.join(format!("{SAVED_PREFIX}{name}"))
-    }
-
-    /// The store must be closed, and no table file deleted since [`Self::save_files`].
-    pub fn restore_files(self) -> io::Result<()> {
-        for name in &self.names {
-            fs::rename(self.get_saved_path(name), self.directory.join(name))?;
-            fs::File::open(&self.directory)?.sync_all()?;
-        }
-        let new_names =
-            list_names(&self.directory, MANIFEST_PREFIX)?.into_iter().filter(|name| !self.names.contains(name));
-        new_names.map(|name| self.directory.join(name)).try_for_each(fs::remove_file)
-    }
+fn get_saved_path(directory: &Path, name: &str) -> PathBuf {
+    directory.join(format!("{SAVED_PREFIX}{name}"))
 }
 
-impl Drop for SavedManifest {
-    fn drop(&mut self) {
-        self.names.iter().for_each(|name| _ = fs::remove_file(self.get_saved_path(name)));
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    fs::File::open(directory)?.sync_all()
+}
+
+/// Undoes an attempt whose files are still saved, also one of a process that was killed. The store must be closed.
+pub(super) fn restore_saved_files(directory: &Path) -> io::Result<()> {
+    if get_saved_path(directory, CURRENT_FILE_NAME).symlink_metadata().is_ok() {
+        let saved_names = list_names(directory, &format!("{SAVED_PREFIX}{MANIFEST_PREFIX}"))?;
+        for name in saved_names.iter().map(|name| &name[SAVED_PREFIX.len()..]).chain([CURRENT_FILE_NAME]) {
+            fs::rename(get_saved_path(directory, name), directory.join(name))?;
+            sync_directory(directory)?;
+        }
+    }
+    remove_saved_files(directory)
+}
+
+/// Makes what an attempt has done permanent. Nothing else may change the store before this has succeeded.
+pub(super) fn remove_saved_files(directory: &Path) -> io::Result<()> {
+    ignore_not_found(fs::remove_file(get_saved_path(directory, CURRENT_FILE_NAME)))?;
+    sync_directory(directory)?;
+    list_names(directory, SAVED_PREFIX)?.iter().try_for_each(|name| fs::remove_file(directory.join(name)))
+}
+
+impl SavedManifest {
+    /// Fails in a new store, and can fail on a full disk. No file may be saved yet.
+    pub fn save_files(directory: &Path) -> io::Result<Self> {
+        let manifest_names = list_names(directory, MANIFEST_PREFIX)?;
+        let save_file = |name: &str| fs::hard_link(directory.join(name), get_saved_path(directory, name));
+        manifest_names.iter().try_for_each(|name| save_file(name))?;
+        sync_directory(directory)?;
+        save_file(CURRENT_FILE_NAME)?;
+        sync_directory(directory)?;
+        Ok(Self { directory: directory.to_owned(), manifest_names })
+    }
+
+    /// Removes the manifests of the attempt, after [`restore_saved_files`].
+    pub fn remove_new_manifests(self) -> io::Result<()> {
+        let mut names = list_names(&self.directory, MANIFEST_PREFIX)?;
+        names.retain(|name| !self.manifest_names.contains(name));
+        names.iter().try_for_each(|name| fs::remove_file(self.directory.join(name)))
     }
 }

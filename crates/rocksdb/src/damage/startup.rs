@@ -11,7 +11,10 @@ use std::{fs, io, thread};
 use coppicedb_storage::{BLOCK_BYTES, OpenError, correct_bit};
 
 use super::index::build_index;
-use super::manifest::{ManifestSource, SavedManifest, has_manifest_copy, list_names, repair_current_file};
+use super::manifest::{
+    ManifestSource, SavedManifest, has_manifest_copy, list_names, remove_saved_files, repair_current_file,
+    restore_saved_files,
+};
 use super::metadata_file::restore_tail;
 use super::table::{DeviceTable, describe_damage, read_block, read_footer, read_metadata_handles};
 use super::{TABLE_SUFFIX, marker, parse_table_name, write_durably};
@@ -42,6 +45,7 @@ pub(crate) fn open_with_repair<T>(
         }
         marker::remove_marker(directory).map_err(describe_error)?;
     }
+    restore_saved_files(directory).map_err(describe_error)?;
     repair_current_file(directory).map_err(describe_error)?;
     match open_repeatedly(directory, || open(ManifestSource::Original)) {
         Err(OpenError::Damaged(cause)) if has_manifest_copy(directory).map_err(describe_error)? => {
@@ -66,11 +70,12 @@ fn open_repeatedly<T>(directory: &Path, open: impl Fn() -> Result<T, OpenError>)
     loop {
         let saved_manifest = SavedManifest::save_files(directory);
         let error = match open() {
-            Ok(store) => return Ok(store),
+            Ok(store) => return remove_saved_files(directory).map(|()| store).map_err(describe_error),
             Err(error) => error,
         };
+        restore_saved_files(directory).map_err(describe_error)?;
         if let Ok(saved_manifest) = saved_manifest {
-            saved_manifest.restore_files().map_err(describe_error)?;
+            saved_manifest.remove_new_manifests().map_err(describe_error)?;
         }
         let OpenError::Damaged(cause) = error else { return Err(error) };
         tracing::warn!(cause, "the store does not open; reading it again");

@@ -2,9 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use coppicedb_storage::{OpenError, Opened};
+use tempfile::TempDir;
 
+use crate::interception::{Call, intercept_calls};
 use crate::table_repair::{assert_opens_whole, erase_bytes, find_metadata_block, merge_table};
 use crate::{Fixture, SPACES, complete_checkpoint, flip_bit, truncate_file, wait_until};
 
@@ -43,6 +46,34 @@ fn test_damage_to_one_file_of_the_manifest_or_to_its_name_costs_nothing() {
             wait_until(&mut opened, |_| fixture.list_files("MANIFEST").len() == 2);
         }
     }
+}
+
+#[test]
+fn test_start_that_is_killed_while_it_tries_a_truncated_manifest_keeps_the_copy() {
+    let fixture = Fixture::new();
+    let manifest_path = &fixture.list_files("MANIFEST")[0];
+    truncate_file(manifest_path, measure_file(manifest_path) - 5);
+    // A copy of the directory at each of its syncs is what a kill leaves there.
+    let (source_path, images) = (fixture.directory.path().to_owned(), Arc::new(Mutex::new(Vec::new())));
+    let recorded_images = Arc::clone(&images);
+    let copy_directory = move |_: &Call| {
+        let image = TempDir::new_in("/dev/shm").unwrap();
+        for name in ["log", "store"] {
+            fs::create_dir(image.path().join(name)).unwrap();
+            for entry in fs::read_dir(source_path.join(name)).unwrap().flatten() {
+                // RocksDB deletes obsolete files on another thread.
+                fs::copy(entry.path(), image.path().join(name).join(entry.file_name())).ok();
+            }
+        }
+        recorded_images.lock().unwrap().push(image);
+        None
+    };
+    intercept_calls(libc::SYS_fsync, copy_directory, || assert_opens_whole(&fixture));
+    let images = std::mem::take(&mut *images.lock().unwrap());
+    assert!(images.len() > 10);
+    images
+        .into_iter()
+        .for_each(|directory| assert_opens_whole(&Fixture { directory, expected: fixture.expected.clone() }));
 }
 
 #[test]
