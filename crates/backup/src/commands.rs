@@ -133,6 +133,9 @@ pub struct JobStatus {
 
 /// Executes an operator's request.
 pub async fn execute_request(host: &impl Host, request: Request) -> Result<Response> {
+    if host.get_map().cluster_id == 0 {
+        return Err(BackupError::Transient("the node has not joined a cluster".into()));
+    }
     let mut status = JobStatus::default();
     let kind = match request {
         Request::BackupStart { destination, retention_seconds } => {
@@ -245,6 +248,15 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         if backup.destination.url != destination.url {
             let message = format!("a backup to {} is running; stop it first", backup.destination.url);
             return Err(BackupError::Permanent(message));
+        }
+        // The listing must follow the reading of the state, whose backup may just have changed its name.
+        let marker_name = backup.get_names(0).get_marker_name();
+        if !list_own_markers(host, &archive, &destination.url).await?.contains(&marker_name) {
+            return Err(BackupError::Permanent(format!(
+                "{} lacks the marker {marker_name} of the running backup; mount its volume, or else stop the backup \
+                 and start it again",
+                destination.url
+            )));
         }
         let start_id = host.generate_id();
         settings.value = Some(Settings { epoch: backup.epoch, start_id, destination, retention_seconds });

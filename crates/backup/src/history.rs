@@ -38,8 +38,13 @@ pub(crate) async fn list_own_markers(host: &impl Host, archive: &impl Archive, u
 
 /// Writes the marker of a new backup, and returns its name. That is above the names of all backups of `archive`.
 pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url: &str) -> Result<String> {
-    let markers = list_own_markers(host, archive, url).await?;
-    let numbers = markers.iter().filter_map(|name| u64::from_str_radix(name.split('-').nth(1)?, 16).ok());
+    let mut names = list_own_markers(host, archive, url).await?;
+    // The manifests of a backup whose marker was deleted would otherwise pass for the latest.
+    let last_name = names.iter().max().and_then(|name| name.strip_prefix(MARKER_DIRECTORY));
+    let after = last_name.map(|name| format!("{MANIFEST_DIRECTORY}{name}~")).unwrap_or_default();
+    let later_manifests = archive.list_objects_after(MANIFEST_DIRECTORY, &after).await?;
+    names.extend(later_manifests.into_iter().map(|object| object.name));
+    let numbers = names.iter().filter_map(|name| u64::from_str_radix(name.split('-').nth(1)?, 16).ok());
     let number = numbers.max().map_or(0, |number| number + 1);
     let backup_name = format!("{}-{number:08x}-{:016x}", format_cluster_name(host), host.generate_id());
     let names = ObjectNames { backup_name, manifest_number: 0 };

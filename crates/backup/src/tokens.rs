@@ -22,6 +22,9 @@ use coppicedb_protocol::{
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, time::Duration};
 
+/// In bytes per second. A group's tokens are one task, which a new coordinator repeats, and their amount is bounded.
+const MIN_SCAN_RATE: u64 = 1 << 20;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanTokensTask {
     pub names: ObjectNames,
@@ -34,7 +37,7 @@ impl ScanTokensTask {
     pub async fn scan_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<Block>> {
         let Self { names, epoch, group_id } = self;
         names.check_marker(archive).await?;
-        let bytes_per_second = host.get_map().settings.migration_rate as f64;
+        let bytes_per_second = host.get_map().settings.migration_rate.max(MIN_SCAN_RATE) as f64;
         let mut segments = Vec::new();
         let mut content = Vec::new();
         let mut sequence = Some(0);

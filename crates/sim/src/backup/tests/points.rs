@@ -292,3 +292,26 @@ fn test_first_scan_reports_a_task_that_it_repeats() {
         Ok(())
     });
 }
+
+#[test]
+fn test_start_of_a_running_backup_reports_its_deleted_marker() {
+    run_test(async |check| {
+        check.host.archive.objects.borrow_mut().retain(|name, _| !name.starts_with("backups"));
+        let error = check.start_backup(LONG_RETENTION_SECONDS).await.err().context("the start has succeeded")?;
+        ensure!(error.to_string().contains("lacks the marker"), "error={error}");
+        check.execute_request(Request::BackupStop).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        ensure!(
+            check
+                .host
+                .archive
+                .objects
+                .borrow()
+                .keys()
+                .any(|name| name.starts_with("backups") && name.contains("-00000001-"))
+        );
+        check.check_restored_items(None, &[1]).await.map(drop)
+    });
+}

@@ -187,3 +187,17 @@ fn test_restore_publishes_its_tables_once_the_unreadable_tokens_have_expired() {
         check.check_items(TABLE_NAME, &[1]).await
     });
 }
+
+#[test]
+fn test_low_migration_rate_does_not_pace_the_scan_of_tokens() {
+    // At this rate, the tokens alone would take longer than the test may.
+    let slow_down_scan = |profile: &mut Profile| profile.settings.migration_rate = 10;
+    run_test_with_profile(TEST_TIMEOUT, slow_down_scan, async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        for token in 0..=u8::MAX {
+            check.send_trade(token, 1).await?;
+        }
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await.map(drop)
+    });
+}
