@@ -4,11 +4,12 @@
 
 **Cause.** The file adapter made a `&mut [u8]` of RocksDB's uninitialized buffer, which is undefined behaviour. Each table file also keeps two descriptors open, without a limit.
 
-**Fix.** The adapter zeroes the buffer first. A node that has less than a sixteenth of its descriptors left counts as having a full disk: it refuses client writes, and logs the cause.
+**Fix.** The adapter zeroes the buffer first. A node that has only the descriptors left that its merges need, or a sixteenth of its limit, counts as having a full disk: it refuses client writes, and logs the cause.
+The first version took the lowest free number for the count and reserved nothing for merges, and an independent test still made a single node exit.
 
-**Left.** A follower must store what its majority accepts, so a node that alone has a low limit still stops with "Too many open files". Nothing is lost, and a start with a higher limit recovers.
+**Left.** Before Linux 6.2 the count is still the lowest free number, so the guard can miss the limit. A follower must store what its majority accepts, so a node that alone has a low limit still stops with "Too many open files". Nothing is lost, and a start with a higher limit recovers.
 Closing idle table files would remove the limit. The batched reads rely on RocksDB keeping each table open, and an obsolete file is reused once it is closed, so that was not built.
 
-**Cost.** One `memset` for each read that RocksDB makes. Most point reads do not go through RocksDB. Three system calls in each tick.
+**Cost.** One `memset` for each read that RocksDB makes. Most point reads do not go through RocksDB. Two system calls in each tick.
 
 **Tests.** `test_read_initializes_the_whole_buffer` in `crates/rocksdb/src/tables/adapter.rs`, and `crates/rocksdb/tests/descriptors.rs`, whose second test is expected to fail.

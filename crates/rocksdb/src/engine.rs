@@ -438,7 +438,11 @@ impl Engine for RocksEngine {
         let compaction = self.compactor.get_status();
         Ok(EngineStatus {
             scrubbed_bytes: self.damage_reports.get_scrubbed_bytes()?,
-            lacks_descriptors: is_near_descriptor_limit(&self.lock.0),
+            lacks_descriptors: is_near_descriptor_limit(
+                &self.lock.0,
+                compaction.file_count,
+                pacing.get_budget().get_store_count(),
+            ),
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: compaction.used_bytes,

@@ -7,7 +7,7 @@ use coppicedb_rocksdb::{TableIo, open_disk};
 use coppicedb_storage::{SpaceId, Storage, StorageConfig};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// Keeps the two tests from running at once.
+/// Keeps the tests from running at once.
 static LIMIT_LOCK: Mutex<()> = Mutex::new(());
 
 /// Writes checkpoints with six free descriptors, also on a full disk if `is_follower`. Returns the fatal error.
@@ -43,4 +43,25 @@ fn test_store_that_nears_the_descriptor_limit_refuses_writes_instead_of_failing(
 fn test_follower_whose_majority_has_descriptors_does_not_fail_at_its_own_limit() {
     let message = write_near_limit(true);
     assert!(!message.contains("Too many open files"), "known issue 29: {message}");
+}
+
+#[test]
+fn test_store_keeps_the_descriptors_for_a_merge_of_its_files() {
+    let _guard = LIMIT_LOCK.lock().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
+    let mut opened = Storage::open(disk, StorageConfig::from_memory_budget(1 << 20)).unwrap();
+    for _ in 0..8 {
+        opened.storage.begin_checkpoint(Bytes::new());
+        opened.run_jobs();
+    }
+    let open_count = std::fs::read_dir("/proc/self/fd").unwrap().count() as u64;
+    let limit = getrlimit(Resource::Nofile);
+    let is_full = [30, 100].map(|free_count| {
+        setrlimit(Resource::Nofile, Rlimit { current: Some(open_count + free_count), ..limit }).unwrap();
+        opened.storage.handle_tick();
+        opened.storage.get_health().is_full
+    });
+    setrlimit(Resource::Nofile, limit).unwrap();
+    assert_eq!(is_full, [true, false]);
 }

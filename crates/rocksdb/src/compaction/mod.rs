@@ -51,6 +51,7 @@ pub(crate) struct CompactionStatus {
     /// Likewise for the runs of the slices.
     pub slice_backlog: f64,
     pub sorted_run_count: u64,
+    pub file_count: u64,
     pub mean_value_bytes: u64,
     pub used_bytes: u64,
 }
@@ -340,6 +341,7 @@ impl Scheduler {
             checkpoint_backlog: policy.measure_checkpoint_backlog(),
             slice_backlog: policy.measure_slice_backlog(),
             sorted_run_count: policy.count_sorted_runs() as u64,
+            file_count: layout.get_files().len() as u64,
             used_bytes: sum_bytes(layout.get_files()),
             mean_value_bytes: compute_mean_value_bytes(layout.get_files()),
         };
