@@ -9,7 +9,7 @@ Dropping it would lose an acknowledged write. A late retry carries no time of it
 apply. Keeping every record for ever would make a node's disk grow with each write. Any finite lifetime only moves the limit.
 
 The headers do not help. An SDK signs each attempt again, so `X-Amz-Date` is the time of the retry. The `ttl` of `amz-sdk-request` lies in the future, and `amz-sdk-retry` has only the latest backoff.
-Only an attempt that is itself delayed keeps its old date, and since [bug 37](7037-replayed-write.md) that is refused after 310 s if its id is signed.
+Only an attempt that is itself delayed keeps its old date, and [bug 37](7037-replayed-write.md) shows why that cannot be refused.
 
 An application can use a condition, or a transaction with its own `ClientRequestToken`.
 

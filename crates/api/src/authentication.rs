@@ -7,15 +7,10 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, SigningKey};
 use crate::{CredentialStore, Role};
-use coppicedb_protocol::{REQUEST_TIMEOUT, RETRY_RECORD_LIFETIME};
 use rustc_hash::FxHashMap;
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::{net::IpAddr, sync::Arc, time::Instant, time::SystemTime};
+use std::{net::IpAddr, sync::Arc, time::SystemTime};
 
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
-/// A replay of a write whose invocation id is signed must meet the call's record, so it has to be executed within that
-/// record's lifetime. The SDKs that sign their ids correct a clock that is over 5 minutes off, and retry.
-const MAX_WRITE_AGE_SECONDS: u64 = RETRY_RECORD_LIFETIME.as_secs() - 2 * REQUEST_TIMEOUT.as_secs();
 const MAX_CACHED_KEY_COUNT: usize = 1_024;
 
 /// Refuses a request that a web page of another origin made, also through DNS rebinding: such a request has a foreign
@@ -48,7 +43,7 @@ fn is_loopback_host(host: &str) -> bool {
 pub(crate) struct Authorization<'a> {
     /// `<key id>/<date>/<region>/dynamodb/aws4_request`.
     credential: &'a str,
-    pub signed_headers: &'a str,
+    signed_headers: &'a str,
     signature: &'a [u8; 64],
 }
 
@@ -112,39 +107,6 @@ impl<'a> Authorization<'a> {
 /// Returns the region that a request was signed for.
 pub(crate) fn get_signing_region<'a>(request: &Request<'a>) -> Option<&'a str> {
     Authorization::parse(request.authorization?)?.credential.split('/').nth(2)
-}
-
-/// The most advanced clock among those of the requests that the node has verified.
-#[derive(Debug)]
-pub(crate) struct ClientClock {
-    started_at: Instant,
-    /// Its Unix seconds at `started_at`.
-    start_seconds: AtomicI64,
-}
-
-impl ClientClock {
-    pub fn new() -> Self {
-        Self { started_at: Instant::now(), start_seconds: AtomicI64::new(0) }
-    }
-
-    /// Observes the date of a verified `request`. Refuses a write with a signed invocation id that is too old by both
-    /// this clock and the node's, so that a fast clock of the node refuses nothing.
-    pub fn check_write_age(&self, request: &Request<'_>, signed_headers: &str, now: SystemTime) -> ApiResult {
-        let unix_seconds = sigv4::parse_timestamp(request.timestamp).unwrap_or(0);
-        let own_start_seconds = unix_seconds - self.started_at.elapsed().as_secs() as i64;
-        let lag_seconds = self.start_seconds.load(Ordering::Relaxed) - own_start_seconds;
-        if lag_seconds < 0 {
-            self.start_seconds.fetch_max(own_start_seconds, Ordering::Relaxed);
-        }
-        if lag_seconds.min(sigv4::get_unix_seconds(now) as i64 - unix_seconds) > MAX_WRITE_AGE_SECONDS as i64
-            && request.is_mutation()
-            && signed_headers.contains("-sdk-invocation-id")
-        {
-            let limit = format!("{MAX_WRITE_AGE_SECONDS} seconds, the limit for a write with a signed invocation id,");
-            return Err(create_expiry_error(request.timestamp, &limit, now));
-        }
-        Ok(())
-    }
 }
 
 /// Verifies signatures on one thread.
@@ -216,25 +178,16 @@ fn create_unknown_key_error(key_id: &str) -> ApiError {
     ApiError::new(ErrorKind::UnrecognizedClient, format!("access key id={key_id:?} is not known to the server"))
 }
 
-fn describe_date_header(timestamp: &[u8]) -> String {
-    format!("X-Amz-Date={:?}", String::from_utf8_lossy(timestamp))
-}
-
-fn create_expiry_error(timestamp: &[u8], limit: &str, now: SystemTime) -> ApiError {
-    let header = describe_date_header(timestamp);
-    let server_time = sigv4::format_timestamp(now);
-    let message = format!("Signature expired: {header} is more than {limit} from server time={server_time}");
-    ApiError::new(ErrorKind::InvalidSignature, message)
-}
-
 fn check_timestamp(timestamp: &[u8], now: SystemTime) -> ApiResult {
+    let describe_header = || format!("X-Amz-Date={:?}", String::from_utf8_lossy(timestamp));
     let unix_seconds = sigv4::parse_timestamp(timestamp).ok_or_else(|| {
-        let message = format!("{} must be yyyymmddThhmmssZ", describe_date_header(timestamp));
-        ApiError::new(ErrorKind::IncompleteSignature, message)
+        ApiError::new(ErrorKind::IncompleteSignature, format!("{} must be yyyymmddThhmmssZ", describe_header()))
     })?;
-    let age_seconds = sigv4::get_unix_seconds(now) as i64 - unix_seconds;
-    if age_seconds.unsigned_abs() > MAX_CLOCK_SKEW_SECONDS {
-        return Err(create_expiry_error(timestamp, "15 minutes", now));
+    if unix_seconds.abs_diff(sigv4::get_unix_seconds(now) as i64) > MAX_CLOCK_SKEW_SECONDS {
+        let header = describe_header();
+        let server_time = sigv4::format_timestamp(now);
+        let message = format!("Signature expired: {header} is more than 15 minutes from server time={server_time}");
+        return Err(ApiError::new(ErrorKind::InvalidSignature, message));
     }
     Ok(())
 }

@@ -215,7 +215,7 @@ impl<'a> Request<'a> {
         attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
     }
 
-    pub fn is_mutation(&self) -> bool {
+    fn is_mutation(&self) -> bool {
         Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
     }
 

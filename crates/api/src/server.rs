@@ -3,7 +3,7 @@
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
 use crate::arrival::{HEARTBEAT_INTERVAL, PauseMonitor};
-use crate::authentication::{Authorization, ClientClock, Verifier, check_local_origin};
+use crate::authentication::{Authorization, Verifier, check_local_origin};
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
@@ -38,7 +38,6 @@ pub struct ServerConfig {
     pub expiry_scan_rate: u32,
     /// The minimum time between the starts of two passes of [`Server::run_expiry`].
     pub expiry_interval: Duration,
-    client_clock: Arc<ClientClock>,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) write_capacity: Arc<Semaphore>,
@@ -54,7 +53,6 @@ impl ServerConfig {
             idle_timeout: Duration::from_secs(300),
             expiry_scan_rate: 500,
             expiry_interval: Duration::from_secs(5),
-            client_clock: Arc::new(ClientClock::new()),
             buffered_bytes: Arc::default(),
             read_capacity: Arc::default(),
             write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
@@ -251,12 +249,9 @@ impl<B: Backend> Server<B> {
     async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Role> {
         let mut role = Role::Admin;
         if let Some(verifier) = &self.verifier {
-            let now = SystemTime::now();
-            let authorization = Authorization::from_request(request, now)?;
-            let signed_headers = authorization.signed_headers;
+            let authorization = Authorization::from_request(request, SystemTime::now())?;
             let body_digest = self.process_body(request, compute_digest).await;
             role = verifier.borrow_mut().verify_request(request, authorization, body_digest)?;
-            self.config.client_clock.check_write_age(request, signed_headers, now)?;
         }
         self.backend.record_authentication();
         Ok(role)
@@ -277,8 +272,8 @@ impl<B: Backend> Server<B> {
     pub(crate) fn write_error(&self, error: &ApiError, response: &mut ResponseBuffer) {
         error.write_json(response.start_body());
         self.write_head(error.kind.get_status(), response);
-        if matches!(error.kind, ErrorKind::InvalidSignature | ErrorKind::Unknown) {
-            // SDKs correct their clock skew from this header. A retry's expired signature gives an unknown outcome.
+        if error.kind == ErrorKind::InvalidSignature {
+            // SDKs correct their clock skew from this header.
             response.add_header("date", &httpdate::fmt_http_date(SystemTime::now()));
         }
     }

@@ -72,6 +72,13 @@ pub struct LedgerWrite {
     pub keys: Vec<Key>,
 }
 
+impl LedgerWrite {
+    /// Returns whether the write only fences the lower try numbers, and must not commit. A client's transaction has keys.
+    pub fn is_fence(&self) -> bool {
+        self.call.try_number == crate::FENCING_TRY_NUMBER || (self.keys.is_empty() && self.call.signed_at.is_some())
+    }
+}
+
 /// The first phase of a transaction, for the keys of one group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Prepare {

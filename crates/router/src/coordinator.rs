@@ -10,7 +10,7 @@
 //! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
 //!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
-//!   before it reports a cancellation, and so does every HTTP request with an id, since a proxy can have copied it.
+//!   before it reports a cancellation. A numbered HTTP request fences its own number, since a proxy can have copied it.
 
 use crate::addressing::find_key_indices;
 use crate::cancellation::{Cancellation, can_fail};
@@ -213,8 +213,11 @@ impl Coordinator {
             return self.finish_with_result(step, TransactionResult::Canceled(rejections));
         }
         self.deferred_rejections = Some(rejections);
+        // A numbered try fences only its copies, so the next try is evaluated again and no reasons are stored.
+        let try_number =
+            if self.are_earlier_tries_fenced { self.transaction.call.try_number + 1 } else { FENCING_TRY_NUMBER };
         self.restart_transaction(step, |transaction| {
-            transaction.call.try_number = FENCING_TRY_NUMBER;
+            transaction.call.try_number = try_number;
             transaction.writes.clear();
         })
     }
@@ -250,7 +253,7 @@ impl Coordinator {
             return step.call_owners(read, backoff_exponent, self.deadline);
         }
         let keys = writes.iter().map(|write| write.key.clone()).collect();
-        let cancellation = self.deferred_rejections.as_ref();
+        let cancellation = self.deferred_rejections.as_ref().filter(|_| call.try_number == FENCING_TRY_NUMBER);
         let cancellation = cancellation.filter(|reasons| get_encoded_bytes(reasons) <= MAX_STORED_CANCELLATION_BYTES);
         let prepare = Prepare {
             attempt,

@@ -35,14 +35,6 @@ before(async () => {
 
 after(() => client.deleteTable({ TableName }));
 
-test("test_write_from_a_slow_clock_succeeds", async () => {
-  for (const offsetSeconds of [290, 312, 600]) {
-    const slowClient = DynamoDBDocument.from(new DynamoDB({ systemClockOffset: -1000 * offsetSeconds }));
-    const { $metadata } = await slowClient.put({ TableName, Item: { pk: "slow clock", sk: offsetSeconds } });
-    assert.equal($metadata.httpStatusCode, 200);
-  }
-});
-
 test("test_documents_round_trip", async () => {
   const Key = { pk: "🌳", sk: 1.5 };
   const Item = { ...Key, bytes: new Uint8Array([0, 255]), labels: new Set(["a"]), nested: { list: [null, true, ""] } };

@@ -210,25 +210,15 @@ fn test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome() {
 }
 
 #[test]
-fn test_write_with_a_signed_invocation_id_expires_before_its_record() {
+fn test_write_from_a_slow_clock_is_accepted_beside_other_clients() {
     run_test(async {
         let (fixture, _file, _) = start_server();
-        for (operation, signed_header, age_seconds, expected_name) in [
-            // Until a request confirms it, the node's clock may be the wrong one.
-            ("DeleteTable", "amz-sdk-invocation-id", 720, "ResourceNotFoundException"),
-            ("DescribeTable", "content-type", 0, "ResourceNotFoundException"),
-            ("DeleteTable", "amz-sdk-invocation-id", 313, "InvalidSignatureException"),
-            ("DeleteTable", "amz-sdk-invocation-id", 200, "ResourceNotFoundException"),
-            ("DeleteTable", "content-type", 600, "ResourceNotFoundException"),
-            ("DescribeTable", "amz-sdk-invocation-id", 600, "ResourceNotFoundException"),
-        ] {
-            let target = format!("DynamoDB_20120810.{operation}");
-            let headers = [(signed_header, "id"), HOST, ("x-amz-target", &target)];
+        for age_seconds in [0, 720] {
+            let headers = [("amz-sdk-invocation-id", "id"), HOST, ("x-amz-target", "DynamoDB_20120810.DeleteTable")];
             let time = SystemTime::now() - Duration::from_secs(age_seconds);
             let body = r#"{"TableName":"items"}"#;
             let request = encode_signed_body(create_signer("KEY", "secret"), "POST", "/", &headers, body, time);
-            let response = fixture.send_request(request).await;
-            assert_eq!(response.get_error_name(), expected_name, "operation={operation}, age_seconds={age_seconds}");
+            assert_eq!(fixture.send_request(request).await.get_error_name(), "ResourceNotFoundException");
         }
     });
 }

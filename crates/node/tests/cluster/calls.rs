@@ -238,7 +238,7 @@ fn test_original_does_not_commit_after_its_copy_was_canceled() {
 }
 
 fn check_try_after_cancellation(try_number: TryNumber, signed_at: Option<u32>) {
-    let send_try = |cluster: &mut Cluster, kind, write| {
+    let send_try = |cluster: &mut Cluster, kind, write, try_number| {
         let mut request = create_request(cluster, kind, write, try_number);
         if let ClientRequest::Transaction(transaction) = &mut request {
             transaction.call = CallIdentity { signed_at, ..CallIdentity::new(transaction.call.id, try_number) };
@@ -250,13 +250,19 @@ fn check_try_after_cancellation(try_number: TryNumber, signed_at: Option<u32>) {
     for kind in [CallKind::TransactionWithoutToken, CallKind::TransactionWithToken] {
         let mut write = create_increment(&table, kind);
         write.action.condition = Some(Condition::parse("attribute_exists(id)", "{}").unwrap());
-        let result = send_try(&mut cluster, kind, write.clone());
+        let result = send_try(&mut cluster, kind, write.clone(), try_number);
         assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Canceled(_)))), "result={result:?}");
 
         table.put_items(&mut cluster, 0, kind as u32..kind as u32 + 1, 0);
-        let delayed_result = send_try(&mut cluster, kind, write);
-        assert_eq!(delayed_result, result);
+        let delayed_result = send_try(&mut cluster, kind, write.clone(), try_number);
         assert_eq!(read_counter(&mut cluster, &table, kind), None);
+        if try_number == UNKNOWN_TRY_NUMBER {
+            assert_eq!(delayed_result, result);
+        } else {
+            assert!(matches!(delayed_result, Err(ClientError::Unknown(_))), "delayed_result={delayed_result:?}");
+            send_try(&mut cluster, kind, write, try_number + 1).unwrap();
+            assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "the next try was not evaluated");
+        }
     }
 }
 

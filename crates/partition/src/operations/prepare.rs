@@ -11,8 +11,8 @@ use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteAction, WriteKind};
 use coppicedb_protocol::{
-    AttemptId, Barrier, FENCING_TRY_NUMBER, GroupError, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys,
-    LeaderContext, LeaderOutput, LedgerWrite, Limit, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
+    AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
+    LeaderOutput, LedgerWrite, Limit, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
     limit_returned_items,
 };
 use smallvec::SmallVec;
@@ -62,7 +62,7 @@ impl PartitionLeader {
         let current_items: SmallVec<[_; 4]> =
             prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
         let rejections = self.evaluate_prepare(context.now, &prepare.writes, &current_items, saved_results)?;
-        let is_fence = prepare.ledger_write.as_ref().is_some_and(|write| write.call.try_number == FENCING_TRY_NUMBER);
+        let is_fence = prepare.ledger_write.as_ref().is_some_and(LedgerWrite::is_fence);
         // After a failed read, an item can differ from the one for which its escrow was checked.
         let is_rejected = is_fence || rejections.iter().any(Option::is_some) || context.store.has_failed();
         // A no vote changes no item, so any number of them pass a read lock.
