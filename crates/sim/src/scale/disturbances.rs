@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppicedb_protocol::NodeId;
+use coppicedb_protocol::{GroupId, NodeId};
 
 use super::monitor::iterate_nodes;
 use super::traffic::Traffic;
@@ -37,6 +37,8 @@ pub enum Disturbance {
     LongRoundTrip,
     /// Two replicas of one group are down.
     DeadGroup,
+    /// The machine that leads the controller is down.
+    ControllerElection,
     /// One plain write in twenty has an item of 64 KB.
     LargeRequests,
 }
@@ -93,6 +95,12 @@ impl Scenario {
                 let group = map.groups.values().rfind(|group| group.is_active).context("no group is active")?;
                 group.members.iter().take(2).filter_map(|&node_id| world.find_machine(node_id)).collect()
             }
+            Disturbance::ControllerElection => map.groups[&GroupId::CONTROLLER]
+                .members
+                .iter()
+                .take(1)
+                .filter_map(|&id| world.find_machine(id))
+                .collect(),
             _ => world.list_machines(),
         })
     }
@@ -121,8 +129,10 @@ impl Scenario {
                 Disturbance::SlowDisks if is_on => world.machines[index].disk_slowdown = (SLOW_DISK_FACTOR, end),
                 Disturbance::PausingLeaders | Disturbance::SlowDisks => {}
                 Disturbance::LargeRequests => traffic.set_large_requests(is_on),
-                Disturbance::DeadGroup if is_on => world.stop_process(index, Termination::PowerLoss),
-                Disturbance::DeadGroup => world.start_process(index),
+                Disturbance::DeadGroup | Disturbance::ControllerElection if is_on => {
+                    world.stop_process(index, Termination::PowerLoss)
+                }
+                Disturbance::DeadGroup | Disturbance::ControllerElection => world.start_process(index),
             }
         }
     }

@@ -204,5 +204,10 @@ fn format_usage(world: &mut World, seconds: f64) -> String {
             .is_some_and(|process| process.get_node().get_replica_host().is_leader(GroupId::CONTROLLER))
     });
     let controller_usages = controller.map_or(&[][..], |index| &usages[index..=index]);
-    format!("{} | controller: {}", format_usages(&usages), format_usages(controller_usages))
+    let connection_count = controller.map_or(0, |index| world.network.count_connections(index));
+    format!(
+        "{} | controller: connections={connection_count} {}",
+        format_usages(&usages),
+        format_usages(controller_usages)
+    )
 }
