@@ -91,6 +91,13 @@ impl Replica {
         Report { id: self.core.id, term: raft.term, last: self.core.get_last_position(), committed, additions }
     }
 
+    /// Returns whether this replica is no member, but its node is in the placement. Its leader can be slow to add it, and
+    /// a later one replaces it with its own snapshot.
+    fn is_awaiting_addition(&self, context: &Context) -> bool {
+        !self.core.get_configuration().contains(self.core.id)
+            && context.cluster.get_placement(self.core.group_id).contains(&context.node_id)
+    }
+
     pub(super) fn handle_report(
         &mut self,
         context: &mut Context,
@@ -100,7 +107,8 @@ impl Replica {
     ) -> Option<Verdict> {
         if let Some(report) = &report {
             let position = report.committed.position;
-            let is_being_added = report.additions.iter().any(|&(_, id)| id == self.core.id);
+            let is_being_added =
+                report.additions.iter().any(|&(_, id)| id == self.core.id) || self.is_awaiting_addition(context);
             // A rejoining replica's log may end before the entry that added it, so it waits for all reports.
             if !self.is_rejoining()
                 && !is_being_added

@@ -264,3 +264,15 @@ fn test_replaced_leader_hands_off_to_a_voter_with_a_full_disk() {
     cluster.set_placement(GROUP, vec![1]);
     cluster.wait_until(|cluster| cluster.is_converged() && !cluster.get_host(0).has_replica(GROUP));
 }
+
+#[test]
+fn test_installed_snapshot_outlasts_a_leader_that_cannot_add_it_at_once() {
+    let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
+    cluster.network.queue_filter = Some(|from, _, text| from == 3 && text.contains("Installed"));
+    cluster.set_placement(GROUP, vec![0, 1, 2, 3]);
+    cluster.wait_until(|cluster| cluster.get_host(3).has_replica(GROUP));
+    cluster.run_for(2 * SECOND + 500 * MILLISECOND);
+    cluster.release_messages();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_host(3).get_statistics().installed_snapshot_count, 1);
+}

@@ -130,7 +130,9 @@ fn test_destroyed_replica_still_answers_rejoin() {
     cluster.wait_until(|cluster| cluster.get_host(3).has_replica(GROUP));
     // Only the leader's log gets the entry that adds the new replica.
     cluster.network.cut_links.extend([(0, 1), (0, 2), (0, 3), (1, 2), (2, 1)]);
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
     cluster.wait_until(|cluster| !cluster.get_host(3).has_replica(GROUP));
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
     cluster.run_for(SECOND);
     cluster.cycle_power();
     cluster.verify_groups();
