@@ -40,6 +40,15 @@ impl MarkerDirectory {
         Self { location: location.ok(), file: None }
     }
 
+    fn overwrite_file(&mut self, disk_identity: u64, marker: &[u8]) -> io::Result<()> {
+        if self.file.is_none() {
+            let open_file = |path| OpenOptions::new().write(true).create(true).truncate(false).open(path);
+            self.file = self.get_marker_path(disk_identity).map(open_file).transpose()?;
+        }
+        // One system call, so a killed process leaves either the old marker or the new one.
+        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(marker, 0))
+    }
+
     fn get_marker_path(&self, disk_identity: u64) -> Option<PathBuf> {
         let (directory, boot_id) = self.location.as_ref()?;
         Some(directory.join(format!("{boot_id}-{disk_identity:016x}.marker")))
@@ -67,16 +76,37 @@ impl MarkerStore for MarkerDirectory {
     }
 
     fn write_marker(&mut self, disk_identity: u64, marker: &[u8]) -> io::Result<()> {
-        if self.file.is_none() {
-            let open_file = |path| OpenOptions::new().write(true).create(true).truncate(false).open(path);
-            self.file = self.get_marker_path(disk_identity).map(open_file).transpose()?;
+        match self.overwrite_file(disk_identity, marker) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
+                tracing::warn!("cannot write the restart marker: {error}; a restart waits for all peers");
+                // An older marker must not outlast the position that it describes.
+                self.remove_marker(disk_identity)?;
+                self.location = None;
+                Ok(())
+            }
+            result => result,
         }
-        // One system call, so a killed process leaves either the old marker or the new one.
-        self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(marker, 0))
     }
 
     fn remove_marker(&mut self, disk_identity: u64) -> io::Result<()> {
         self.file = None;
         self.get_marker_path(disk_identity).map_or(Ok(()), |path| ignore_not_found(fs::remove_file(path)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_full_runtime_directory_only_costs_the_marker() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = MarkerDirectory { location: Some((directory.path().into(), "boot".into())), file: None };
+        let path = store.get_marker_path(1).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &path).unwrap();
+        for _ in 0..2 {
+            store.write_marker(1, b"marker").unwrap();
+            assert!(!path.exists());
+        }
     }
 }
