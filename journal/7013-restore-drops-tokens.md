@@ -12,7 +12,7 @@ A restore without a suffix reserves all table names in one step, stores that it 
 - *No trade without its token.* Every coordinator, a deposed one included, publishes only after its own load has succeeded, or has failed for a whole token lifetime. The missing tokens have then expired, and the restore exits with 1.
 - *Delayed requests.* The controller never renames a published table. A reservation that arrives after its job has failed is deleted with the job's tables.
 
-An archive of 40d8802 has no tokens, and its restore says so.
+An archive of 40d8802 has no tokens, and its restore says so. The independent test of this fix found that its base stayed in use after the upgrade. The upgrade now starts a scan, and the seconds before the end of that have the same warning.
 
 **Cost.** About 110 bytes in the change log for each transaction and each repeat, and up to ten minutes of tokens in each base. The tables appear later by the time of the load. Manifests have format version 2, which 40d8802 refuses.
 

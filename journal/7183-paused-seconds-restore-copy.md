@@ -4,8 +4,8 @@
 
 **Cause.** A confirmation started a new chain although the other one was growing. A new chain also discarded the pending points.
 
-**Fix.** A confirmed cluster watches the other manifests for 20 s too, and stays paused if they grow. A new backup after `backup stop` starts unconfirmed if another history has continued the stopped one. A paused original [continues from its own last manifest](7066-restore-of-another-history.md).
+**Fix.** A confirmed cluster watches the other manifests for 20 s too, and stays paused if they grow. So does a new backup if the destination has manifests that its predecessor did not write. A cluster whose addresses or directories have changed publishes no paused second, since that would hide the original's. The independent test of the first fix found both cases. A paused original [continues from its own last manifest](7066-restore-of-another-history.md).
 
 **Cost.** A confirmation takes 20 s if another history exists.
 
-**Test.** `test_start_does_not_take_the_backup_from_a_cluster_that_is_writing_it` and `test_backup_pauses_while_another_cluster_extends_it` in `crates/sim/src/backup/tests/`.
+**Test.** `histories.rs` in `crates/sim/src/backup/tests/`.

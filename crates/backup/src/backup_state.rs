@@ -44,6 +44,12 @@ pub(crate) struct Backup {
     pub identities: Vec<NodeIdentity>,
     /// See [`crate::manifest::Header::is_unconfirmed`].
     pub is_unconfirmed: bool,
+    /// The nodes differ from those that wrote the last manifest.
+    pub is_possible_copy: bool,
+    /// The backup is new, and the destination had manifests that its predecessor did not write.
+    pub has_unknown_predecessor: bool,
+    /// This release has scanned the base. An earlier one archived no tokens.
+    pub has_scanned_tokens: bool,
     /// The scan that gives the next base.
     pub scan: Option<ScanState>,
     /// Another cluster was found to write to the destination.

@@ -262,12 +262,11 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         settings.value = Some(Settings { epoch: backup.epoch, start_id, destination, retention_seconds });
         return settings.try_save(host).await;
     }
-    let is_unconfirmed = match previous {
-        Some(previous) => has_other_history(host, previous, &destination).await?,
-        None => false,
-    };
+    let has_unknown_predecessor = has_other_history(host, previous, &destination).await?;
+    let is_unconfirmed = previous.is_some_and(|previous| previous.is_unconfirmed || (has_unknown_predecessor && previous.manifest_name.is_some()));
     let backup = state.value.insert(Backup {
         is_unconfirmed,
+        has_unknown_predecessor,
         name: create_marker(host, &archive, &destination.url).await?,
         destination,
         retention_seconds,

@@ -52,9 +52,11 @@ pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url:
     Ok(names.backup_name)
 }
 
-/// Returns whether another history has continued the stopped backup `previous`, which `destination` reaches now.
-pub(crate) async fn has_other_history(host: &impl Host, previous: &Backup, destination: &Location) -> Result<bool> {
-    let backup = Backup { destination: destination.clone(), ..previous.clone() };
+/// Returns whether `destination` has manifests of this cluster that follow those of its stopped backup `previous`.
+pub(crate) async fn has_other_history(host: &impl Host, previous: Option<&Backup>, destination: &Location) -> Result<bool> {
+    let previous = previous.filter(|previous| previous.manifest_name.is_some()).cloned();
+    let previous = previous.unwrap_or(Backup { has_unknown_predecessor: true, ..Backup::default() });
+    let backup = Backup { destination: destination.clone(), ..previous };
     Ok(!HistoryGuard::new(&backup).list_foreign_manifests(host, &backup).await?.is_empty())
 }
 
@@ -89,9 +91,11 @@ impl HistoryGuard {
         self.own_names.insert(name);
     }
 
-    /// Returns the names of the manifests that another coordinator has added to this backup or a later one.
+    /// Returns the names of the manifests that another coordinator has added to this backup or a later one, or to
+    /// any while the backup has an unknown predecessor.
     async fn list_foreign_manifests(&self, host: &impl Host, backup: &Backup) -> Result<BTreeSet<String>> {
         let first_name = backup.get_names(self.checked_number + 1).get_manifest_prefix();
+        let first_name = if backup.has_unknown_predecessor { String::new() } else { first_name };
         let archive = host.open_archive(&backup.destination)?;
         let objects = archive.list_objects_after(MANIFEST_DIRECTORY, &first_name).await?;
         let names = objects.into_iter().map(|object| object.name);
@@ -104,9 +108,9 @@ impl HistoryGuard {
         if backup.has_other_writer && !is_confirmed {
             return Err(BackupError::Permanent(format!("another cluster writes to this backup; {REMEDY}")));
         }
-        let change =
-            if self.is_verified || is_confirmed { NodeChange::Unchanged } else { backup.compare_nodes(host).await? };
-        if change == NodeChange::NewAddresses {
+        let change = if self.is_verified { NodeChange::Unchanged } else { backup.compare_nodes(host).await? };
+        backup.is_possible_copy |= change != NodeChange::Unchanged;
+        if change == NodeChange::NewAddresses && !is_confirmed {
             let message = format!("all nodes have new peer addresses, so this cluster may be a copy; {REMEDY}");
             return Err(BackupError::Permanent(message));
         }
@@ -114,21 +118,24 @@ impl HistoryGuard {
         let mut verdict = Verdict::Continue;
         if !self.is_verified || is_confirmed || number >= self.checked_number + CHECK_INTERVAL_MANIFEST_COUNT {
             let foreign_names = self.list_foreign_manifests(host, backup).await?;
-            if !foreign_names.is_empty() || change == NodeChange::NewDirectories {
+            if !foreign_names.is_empty() || (change == NodeChange::NewDirectories && !is_confirmed) {
                 let foreign_name = foreign_names.last();
                 tracing::warn!(foreign_name, "another history of this cluster has written to the backup, or still may");
                 if (is_confirmed || !self.is_verified) && self.is_abandoned(host, backup, foreign_name).await? {
-                    // Disks that are older than their own chain may be from different moments.
+                    // Disks that are older than their own chain may be from different moments, and the pending points
+                    // of a copy would hide the original's.
                     let is_original = (is_confirmed && backup.has_other_writer)
                         || !foreign_names.iter().any(|name| name.contains(&backup.name));
+                    let is_original = foreign_names.is_empty() || (is_original && !backup.is_possible_copy);
+                    let is_unconfirmed = !is_confirmed && (backup.is_unconfirmed || !backup.has_unknown_predecessor);
                     start_new_chain(host, backup, is_original && is_log_continuous(host, backup).await?).await?;
-                    backup.is_unconfirmed = !is_confirmed;
+                    backup.is_unconfirmed = is_unconfirmed;
                 } else {
                     backup.has_other_writer = true;
                 }
                 verdict = Verdict::Restart;
             } else {
-                backup.has_other_writer = false;
+                (backup.has_other_writer, backup.is_possible_copy, backup.has_unknown_predecessor) = (false, false, false);
                 backup.is_unconfirmed &= !is_confirmed;
                 self.is_verified = true;
                 self.checked_number = self.checked_number.max(number);
@@ -178,7 +185,7 @@ async fn start_new_chain(host: &impl Host, backup: &mut Backup, keeps_manifests:
     let name = create_marker(host, &host.open_archive(&backup.destination)?, &backup.destination.url).await?;
     let previous = std::mem::take(backup);
     *backup = if keeps_manifests {
-        Backup { name, has_other_writer: false, scan: None, ..previous }
+        Backup { name, has_other_writer: false, is_possible_copy: false, scan: None, ..previous }
     } else {
         let Backup { epoch, destination, retention_seconds, start_id, round_timestamp, .. } = previous;
         let backup = Backup { has_logged_all_loads: true, ..Backup::default() };

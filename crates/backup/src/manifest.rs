@@ -104,6 +104,8 @@ pub(crate) struct Header {
     pub clock_disagreements: BTreeMap<u64, i64>,
     /// The history continues from copied or rolled-back disks, and no operator has confirmed it.
     pub is_unconfirmed: bool,
+    /// The base is that of an earlier release, so the tokens from before the upgrade are missing.
+    pub lacks_earlier_tokens: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

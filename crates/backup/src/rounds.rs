@@ -269,7 +269,8 @@ impl<H: Host> Archiver<'_, H> {
         if let Some(scan) = &mut backup.scan {
             scan.write_steps(self.host, &archive, &names, &self.scan_progress).await?;
         }
-        manifest.header.get_or_insert_default().is_unconfirmed = backup.is_unconfirmed;
+        let header = manifest.header.get_or_insert_default();
+        (header.is_unconfirmed, header.lacks_earlier_tokens) = (backup.is_unconfirmed, !backup.has_scanned_tokens);
         manifest.write_object(&archive, &manifest_name).await?;
         backup.manifest_name = Some(manifest_name);
         record_table_times(self.host, backup, &manifest, &unlogged_ids).await?;
@@ -307,6 +308,7 @@ impl<H: Host> Archiver<'_, H> {
             backup.scan.take_if(|_| !matches!(result, Err(BackupError::Transient(_))));
             let (base, token_segments) = result?;
             manifest.base = Some(base);
+            backup.has_scanned_tokens = true;
             manifest.segments.extend(token_segments);
             manifest.log_bytes = 0;
         }
@@ -362,6 +364,7 @@ impl<H: Host> Archiver<'_, H> {
         let min_log_bytes = MIN_LOG_OBJECT_COUNT * self.host.get_config().object_bytes as u64;
         manifest.log_bytes > base.size_bytes.max(min_log_bytes)
             || unix_seconds > base.started_unix_seconds + backup.retention_seconds / 2
+            || !backup.has_scanned_tokens
             || !base.index.object_name.contains(&backup.name)
     }
 }

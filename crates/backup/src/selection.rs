@@ -110,6 +110,13 @@ impl Selection {
                 "no two machines agreed on that second; by another clock, this is the state of {other_time}"
             ));
         }
+        if self.manifest.header.as_ref().is_some_and(|header| header.lacks_earlier_tokens) {
+            self.caveats.warnings.push(
+                "that second precedes the end of the first scan after an upgrade, so it lacks the transaction tokens \
+                 from before the upgrade"
+                    .into(),
+            );
+        }
         if self.is_unconfirmed() {
             self.caveats.warnings.push(
                 "this history began after disks were copied or rolled back, and nobody had confirmed it with `coppice \

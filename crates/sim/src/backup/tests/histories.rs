@@ -165,3 +165,40 @@ fn test_new_backup_of_a_copy_is_unconfirmed() {
         Ok(())
     });
 }
+
+#[test]
+fn test_new_backup_of_a_copy_pauses_while_the_original_is_writing() {
+    run_test(async |check| {
+        let restart_backup = async {
+            for _ in 0..2 {
+                check.execute_request(Request::BackupStop).await?;
+                check.sleep_seconds(15).await;
+                check.start_backup(LONG_RETENTION_SECONDS).await?;
+                check.check_paused("another cluster writes").await?;
+            }
+            Ok(())
+        };
+        select(std::pin::pin!(restart_backup), std::pin::pin!(check.extend_chain().map(Ok))).await.factor_first().0
+    });
+}
+
+#[test]
+fn test_copy_that_takes_over_does_not_publish_its_paused_seconds() {
+    run_test(async |check| {
+        let pause_copy = async {
+            check.start_outage();
+            check.sleep_seconds(15).await;
+            check.restart_cluster(|| check.host.address_suffix.set("-copy")).await;
+            check.end_interception();
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.check_paused("another cluster writes").await
+        };
+        select(std::pin::pin!(pause_copy), std::pin::pin!(check.extend_chain().map(Ok))).await.factor_first().0?;
+        let paused_time = check.pass_second().await;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        // The other cluster's manifests have no points in this test.
+        ensure!(check.restore_tables(Some(paused_time), "-copy").await?.is_none(), "the copy has published its second");
+        Ok(())
+    });
+}

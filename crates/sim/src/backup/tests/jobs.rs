@@ -144,12 +144,16 @@ fn test_restore_reads_ahead_only_few_large_manifests() {
 }
 
 impl BackupCheck {
-    /// Removes the field that an earlier release lacks from the backup's state. The coordinator then starts again.
     async fn store_state_of_earlier_release(&self) -> Result<()> {
+        self.remove_state_flag("has_logged_all_loads").await
+    }
+
+    /// Removes a field that an earlier release lacks from the backup's state. The coordinator then starts again.
+    async fn remove_state_flag(&self, name: &str) -> Result<()> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, b"backup", &[]);
         let item = self.simulation.read_items([key]).await.and_then(|mut items| items.pop()?);
         let content = item.as_ref().and_then(|item| item.get_attribute("content")?.as_str()).context("no state")?;
-        self.store_state(JOB_TABLE_NAME, "backup", &content.replace(r#""has_logged_all_loads":true,"#, "")).await
+        self.store_state(JOB_TABLE_NAME, "backup", &content.replace(&format!(r#""{name}":true,"#), "")).await
     }
 
     async fn store_state(&self, table_name: &str, name: &str, content: &str) -> Result<()> {
@@ -389,6 +393,21 @@ fn test_restore_beside_a_backup_does_not_wait_a_round_interval_for_each_backlog(
         let interval_count =
             (check.simulation.get_time() - started_at).div_duration_f64(BackupConfig::default().round_interval);
         ensure!(interval_count < 7.0, "interval_count={interval_count}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_upgrade_starts_a_scan_of_the_tokens_and_reports_the_seconds_before_its_end() {
+    run_test(async |check| {
+        check.intercept_requests(|_, name| Ok(Duration::from_secs(if name.contains("-index-") { 30 } else { 0 })));
+        check.remove_state_flag("has_scanned_tokens").await?;
+        for (delay_seconds, expected_count) in [(15, 1), (40, 0)] {
+            check.sleep_seconds(delay_seconds).await;
+            let job = check.restore_tables(None, &format!("-{delay_seconds}")).await?.context("the time is in a gap")?;
+            let warning_count = job.caveats.warnings.iter().filter(|text| text.contains("tokens")).count();
+            ensure!(warning_count == expected_count, "delay_seconds={delay_seconds}: {job:?}");
+        }
         Ok(())
     });
 }
