@@ -12,8 +12,10 @@ That could not help with destroyed keys, two damaged blocks or a file of version
 **Why it is safe.** A list is read from a block that passed its checksum, and its own checksum is seeded with a random number of that table. A list that fails it is ignored, and the range is lost as before.
 
 **Left.** The range is lost if the list is damaged too, if the block was damaged before its list was written, or beyond 4,096 lost keys in one file, since each is a range in the log and in every checkpoint until the repair.
+Without any copy of the keys, two files that differ only in a destroyed key are the same bytes, so nothing smaller than the range is safe. A salvage discards no block, so it takes the whole range from another directory.
 
 **Cost.** Each new table is read once more, from the device with `--direct-io`, and each key is stored twice. Keys are prefix-compressed, so that is their unshared bytes plus two.
 
 **Tests.** `test_sparse_block_with_destroyed_keys_loses_no_other_key` and `test_destroyed_sparse_blocks_lose_only_their_keys_also_in_a_table_of_an_earlier_release` in `crates/rocksdb/tests/damage`.
+The same with a destroyed list is expected to fail.
 The process test of flipped bits under load demanded that over 800 KB are copied for 540 KB of damaged items, which is this bug. Its minimum is now the items themselves.

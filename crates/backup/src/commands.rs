@@ -263,7 +263,9 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         return settings.try_save(host).await;
     }
     let has_unknown_predecessor = has_other_history(host, previous, &destination).await?;
-    let is_unconfirmed = previous.is_some_and(|previous| previous.is_unconfirmed || (has_unknown_predecessor && previous.manifest_name.is_some()));
+    let is_unconfirmed = previous.is_some_and(|previous| {
+        previous.is_unconfirmed || (has_unknown_predecessor && previous.manifest_name.is_some())
+    });
     let backup = state.value.insert(Backup {
         is_unconfirmed,
         has_unknown_predecessor,

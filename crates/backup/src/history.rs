@@ -53,7 +53,11 @@ pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url:
 }
 
 /// Returns whether `destination` has manifests of this cluster that follow those of its stopped backup `previous`.
-pub(crate) async fn has_other_history(host: &impl Host, previous: Option<&Backup>, destination: &Location) -> Result<bool> {
+pub(crate) async fn has_other_history(
+    host: &impl Host,
+    previous: Option<&Backup>,
+    destination: &Location,
+) -> Result<bool> {
     let previous = previous.filter(|previous| previous.manifest_name.is_some()).cloned();
     let previous = previous.unwrap_or(Backup { has_unknown_predecessor: true, ..Backup::default() });
     let backup = Backup { destination: destination.clone(), ..previous };
@@ -135,7 +139,8 @@ impl HistoryGuard {
                 }
                 verdict = Verdict::Restart;
             } else {
-                (backup.has_other_writer, backup.is_possible_copy, backup.has_unknown_predecessor) = (false, false, false);
+                (backup.has_other_writer, backup.is_possible_copy, backup.has_unknown_predecessor) =
+                    (false, false, false);
                 backup.is_unconfirmed &= !is_confirmed;
                 self.is_verified = true;
                 self.checked_number = self.checked_number.max(number);

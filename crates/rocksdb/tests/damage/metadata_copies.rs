@@ -171,3 +171,12 @@ fn test_metadata_file_of_another_table_is_not_used() {
     erase_bytes(&path, 0..20_000);
     fixture.repair_until_readable(&mut fixture.open_storage().unwrap());
 }
+
+#[test]
+#[should_panic(expected = "known issue 24")]
+fn test_missing_table_file_costs_less_than_the_store() {
+    let fixture = Fixture::new();
+    fs::remove_file(fixture.get_newest_table()).unwrap();
+    let is_damaged = matches!(fixture.open_storage(), Err(OpenError::Damaged(_)));
+    assert!(!is_damaged, "known issue 24: a missing table file makes the node replace its store");
+}

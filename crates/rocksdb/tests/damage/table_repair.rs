@@ -141,6 +141,16 @@ fn test_sparse_block_with_destroyed_keys_loses_no_other_key() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 54")]
+fn test_sparse_block_with_destroyed_keys_and_a_destroyed_key_list_loses_no_other_key() {
+    let range = damage_sparse_block(&mut Fixture::new(), |path, offset| {
+        crate::truncate_file(&path.with_extension("metadata"), 0);
+        erase_bytes(path, 3..offset - 8);
+    });
+    assert!(range.list_lost_ranges(SPACES[1]).is_empty(), "known issue 54: the block's whole key range is lost");
+}
+
+#[test]
 fn test_file_with_many_discarded_blocks_passes_the_count_check_of_a_compaction() {
     let mut fixture = Fixture::new();
     let table_path = fixture.get_newest_table();

@@ -404,7 +404,8 @@ fn test_upgrade_starts_a_scan_of_the_tokens_and_reports_the_seconds_before_its_e
         check.remove_state_flag("has_scanned_tokens").await?;
         for (delay_seconds, expected_count) in [(15, 1), (40, 0)] {
             check.sleep_seconds(delay_seconds).await;
-            let job = check.restore_tables(None, &format!("-{delay_seconds}")).await?.context("the time is in a gap")?;
+            let job =
+                check.restore_tables(None, &format!("-{delay_seconds}")).await?.context("the time is in a gap")?;
             let warning_count = job.caveats.warnings.iter().filter(|text| text.contains("tokens")).count();
             ensure!(warning_count == expected_count, "delay_seconds={delay_seconds}: {job:?}");
         }
