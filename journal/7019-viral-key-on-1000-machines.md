@@ -17,7 +17,7 @@
 
 Only the timing of requests and of optional transfers changes.
 
-**Result.** Single runs of entry 640's commands. The changes were not measured apart, and none has run on real machines.
+**Result.** The table has single runs of entry 640's commands. The changes were not measured apart, and none has run on real machines.
 
 | Share of the writes that failed, on 1,000 simulated nodes | Second 12 | 16 | 20 | Elections during the load |
 | --- | --- | --- | --- | --- |
@@ -26,7 +26,7 @@ Only the timing of requests and of optional transfers changes.
 | Viral key, before (entry 640) | 22% | 8% | 9% | Not counted |
 | Viral key, after | 2.2% | Under 0.01% | 0 | 3 |
 
-The new table's rate keeps the median node 90% busy once it has spread. Its failures were at 0.004% in second 24, when the run ended.
+The new table's rate keeps the median node 90% busy once it has spread. Its failures were at 0.004% in second 24, when the run ended. In a second run, on a later commit, under 0.01% failed in second 20.
 
 **Cost.** On a large cluster, the requests for an overloaded group can wait 2 s where they waited 0.5 s, so the first seconds of its recovery can refuse more. In three seeds of cold tables on 256 nodes, 1,323, 321 and 180 requests/s failed
 in the first 5 s, against 2,423, 279 and 196.
