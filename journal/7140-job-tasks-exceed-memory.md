@@ -4,7 +4,7 @@
 
 **Cause.** A shard ran up to eight tasks, each with 16-32 MB of blocks, their decoded records and its output, and nothing charged that to the budget.
 
-**Fix.** A task takes four times its input from the item cache, and waits while that does not fit beside the others. The coordinator plans tasks of 2-16 MB by the size of its own cache, and the sort's blocks shrink with them, so the fan-in stays. Records stay encoded until they are applied. The same restore now peaks at 138 MB.
+**Fix.** A task takes four times its input from the item cache, and waits while that does not fit beside the others. The coordinator plans tasks of 2-16 MB by the size of its own cache, and the sort's blocks shrink with them, so the fan-in stays. The job stores that size: the independent test of this fix found that a second coordinator with another size left an export's items twice. Records stay encoded until they are applied. The same restore now peaks at 138 MB.
 
 **Cost.** On a small budget, a shard runs one task at a time, and its cache is cold after a job. The smallest task still reads a whole object of 4 MB.
 

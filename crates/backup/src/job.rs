@@ -62,10 +62,18 @@ pub(crate) struct Job {
     /// The names of the tables are reserved, so the job ends only with their publication.
     #[serde(default)]
     pub is_committed: bool,
+    /// The planned input of a task, or 0 before the first run. Every run uses it, and so writes the same files.
+    #[serde(default)]
+    pub task_bytes: u64,
     pub failure_count: u32,
 }
 
-pub(crate) struct Progress(RefCell<JobStatus>);
+/// One run of a job's tasks.
+pub(crate) struct Progress {
+    status: RefCell<JobStatus>,
+    /// See [`Job::task_bytes`].
+    pub task_bytes: u64,
+}
 
 impl Progress {
     pub async fn run_phase<T: DeserializeOwned>(
@@ -76,13 +84,13 @@ impl Progress {
         tasks: Vec<Task>,
     ) -> Result<Vec<T>> {
         let task_count = tasks.len() as u64;
-        self.0.replace_with(|status| JobStatus {
+        self.status.replace_with(|status| JobStatus {
             phase: phase.into(),
             task_count,
             finished_task_count: 0,
             ..status.clone()
         });
-        run_tasks(host, location, tasks, || self.0.borrow_mut().finished_task_count += 1).await
+        run_tasks(host, location, tasks, || self.status.borrow_mut().finished_task_count += 1).await
     }
 
     async fn run_merges(&self, host: &impl Host, source: &Location, merges: Vec<MergeTask>) -> Result<Vec<DataFile>> {
@@ -165,7 +173,7 @@ async fn import_table(
     let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
     let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
     spread_table(host, table_id, part_count).await;
-    let step_bytes = (fetch_task_bytes(host).await? as usize).min(host.get_config().object_bytes);
+    let step_bytes = (progress.task_bytes as usize).min(host.get_config().object_bytes);
     let create_task = |(object, file)| {
         Task::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone(), step_bytes })
     };
@@ -179,13 +187,13 @@ async fn track_progress(
     state: &mut StoredState<Job>,
     work: impl AsyncFnOnce(&Progress) -> Result<()>,
 ) -> Result<Result<()>> {
-    let progress = Progress(RefCell::new(state.value.status.clone()));
+    let progress = Progress { status: RefCell::new(state.value.status.clone()), task_bytes: state.value.task_bytes };
     let mut tasks = pin!(work(&progress));
     loop {
         if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
             return Ok(result);
         }
-        state.value.status = progress.0.borrow().clone();
+        state.value.status = progress.status.borrow().clone();
         state.save(host).await?;
     }
 }
@@ -193,12 +201,15 @@ async fn track_progress(
 /// Loads the tokens of `point`, and fails only once those that are missing have expired.
 async fn retry_token_load(host: &impl Host, point: &ArchivedPoint, progress: &Progress) -> Result<()> {
     let deadline = host.read_monotonic_clock() + TOKEN_LIFETIME;
+    let mut phase = String::from("loading the tokens");
     loop {
-        let Err(error) = point.restore_tokens(host, progress).await else { return Ok(()) };
+        let Err(error) = point.restore_tokens(host, progress, &phase).await else { return Ok(()) };
         if host.read_monotonic_clock() >= deadline {
             return Err(error.add_context("the tables are restored, but some transaction tokens expired unloaded"));
         }
         tracing::warn!(%error, "the restore loads its tokens again");
+        phase = format!("loading the tokens again, after: {error}");
+        progress.status.borrow_mut().phase.clone_from(&phase);
         host.sleep(TOKEN_RETRY_INTERVAL).await;
     }
 }
@@ -208,6 +219,10 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
     if let Some(backup) = load_backup(host).await?.filter(|backup| backup.is_running(&host.get_map())) {
         // The end of this job makes the groups forget some of them.
         fetch_unlogged_table_ids(host, &backup).await?;
+    }
+    if state.value.task_bytes == 0 {
+        state.value.task_bytes = fetch_task_bytes(host).await?;
+        state.save(host).await?;
     }
     if !state.value.is_filled {
         track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await??;

@@ -13,7 +13,6 @@ use crate::manifest::{Point, read_manifest_chain};
 use crate::parts::{assign_blocks, divide_ranges};
 use crate::sorting::{BLOCKS_PER_TASK, LogBlock, LogSort, SortTask, is_superseding};
 use crate::task::Task;
-use crate::task_memory::fetch_task_bytes;
 use crate::{Archive, BackupError, Host, Location, Result};
 use bytes::Bytes;
 use coppicedb_model::{Change, Item, Key, KeyRange, TableId, WriteKind};
@@ -186,7 +185,7 @@ impl ArchivedPoint {
         sinks: &BTreeMap<TableId, Sink>,
         progress: &Progress,
     ) -> Result<Vec<MergeTask>> {
-        let task_bytes = fetch_task_bytes(host).await?;
+        let task_bytes = progress.task_bytes;
         let archive = host.open_archive(&self.source)?;
         let (base, segments) =
             read_manifest_chain(host, &archive, &self.manifest_name, |_| Timestamp::default()).await?;

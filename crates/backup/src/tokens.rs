@@ -12,7 +12,6 @@ use crate::loading::send_load;
 use crate::manifest::{ObjectNames, Point, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::Task;
-use crate::task_memory::fetch_task_bytes;
 use crate::{Archive, BackupError, Host, Result};
 use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
@@ -158,17 +157,17 @@ impl RestoreTokensTask {
 
 impl ArchivedPoint {
     /// Loads the tokens that were unexpired at this point.
-    pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress) -> Result<()> {
+    pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress, phase: &str) -> Result<()> {
         let timestamp = self.point.timestamp;
         let mut ages = PointAges(vec![(self.point, Duration::ZERO)]);
         let find_min_sequence = |points: &[Point]| ages.add_earlier_points(points);
         let (_, segments) =
             read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence)
                 .await?;
-        let batches = divide_into_batches(segments, fetch_task_bytes(host).await?, |segment| segment.size_bytes);
+        let batches = divide_into_batches(segments, progress.task_bytes, |segment| segment.size_bytes);
         let tasks = batches
             .into_iter()
             .map(|segments| Task::RestoreTokens(RestoreTokensTask { segments, timestamp, ages: ages.clone() }));
-        progress.run_phase::<()>(host, "loading the tokens", &self.source, tasks.collect()).await.map(drop)
+        progress.run_phase::<()>(host, phase, &self.source, tasks.collect()).await.map(drop)
     }
 }

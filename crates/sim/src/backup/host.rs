@@ -8,7 +8,7 @@ use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, run_node};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, parse_shard_address,
+    ClientError, ClientRequest, ClientResponse, ClientResult, JobResponse, ClusterMap, NodeId, PeerAddress, parse_shard_address,
 };
 use futures::channel::oneshot;
 
@@ -50,7 +50,9 @@ impl MemoryArchive {
 impl Archive for MemoryArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
         self.send_request("PUT", name).await?;
-        assert_eq!(self.objects.borrow_mut().insert(name.into(), content), None, "name={name} is used twice");
+        let previous = self.objects.borrow_mut().insert(name.into(), content.clone());
+        // The data files of an export are named by their content.
+        assert!(previous.is_none_or(|previous| name.ends_with(".json.gz") && previous == content), "name={name} is used twice");
         self.transmit_message().await
     }
 
@@ -98,6 +100,8 @@ pub(super) struct SimulatedHost {
     pub address_suffix: Rc<Cell<&'static str>>,
     /// The id of every data directory.
     pub directory_id: Rc<Cell<u64>>,
+    /// Replaces the size that each node reports of its item cache.
+    pub cache_limit_bytes: Rc<Cell<Option<u64>>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -121,6 +125,7 @@ impl SimulatedHost {
             suspension: Rc::default(),
             address_suffix: Rc::default(),
             directory_id: Rc::default(),
+            cache_limit_bytes: Rc::default(),
             instance: Default::default(),
         }
     }
@@ -211,7 +216,11 @@ impl Host for SimulatedHost {
             sender,
         };
         simulation.get_world().push_shard_input(self.instance.0, input);
-        receiver.await.unwrap_or(Err(ClientError::Unknown("the process has stopped".into())))
+        let mut result = receiver.await.unwrap_or(Err(ClientError::Unknown("the process has stopped".into())));
+        if let Ok(ClientResponse::Job(JobResponse::Memory { limit_bytes })) = &mut result {
+            *limit_bytes = self.cache_limit_bytes.get().unwrap_or(*limit_bytes);
+        }
+        result
     }
 
     fn open_archive(&self, _: &Location) -> Result<MemoryArchive> {

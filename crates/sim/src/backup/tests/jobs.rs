@@ -412,3 +412,31 @@ fn test_upgrade_starts_a_scan_of_the_tokens_and_reports_the_seconds_before_its_e
         Ok(())
     });
 }
+
+#[test]
+fn test_export_that_continues_on_larger_caches_writes_each_item_once() {
+    run_test(async |check| {
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..120 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        check.wait_until_archived().await?;
+        let list_files = || {
+            let objects = check.host.archive.objects.borrow();
+            objects.keys().filter(|name| name.ends_with(".json.gz")).cloned().collect::<Vec<_>>()
+        };
+        check.intercept_requests(|_, name| Ok(Duration::from_secs(if name.starts_with("temporary") { 2 } else { 0 })));
+        let (table, destination) = (TABLE_NAME.into(), build_location());
+        check.execute_request(Request::Export { source: None, time: None, table, destination }).await?;
+        while list_files().is_empty() {
+            check.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        check.restart_cluster(|| check.host.cache_limit_bytes.set(Some(1 << 30))).await;
+        check.wait_for_job().await?;
+        let objects = check.host.archive.objects.borrow();
+        let (_, file_list) = objects.iter().find(|(name, _)| name.ends_with("manifest-files.json")).context("no list")?;
+        let file_list = String::from_utf8_lossy(file_list);
+        ensure!(list_files().iter().all(|name| file_list.contains(name)), "files={:?}", list_files());
+        Ok(())
+    });
+}
