@@ -8,7 +8,8 @@ use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, run_node};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResponse, ClientResult, JobResponse, ClusterMap, NodeId, PeerAddress, parse_shard_address,
+    ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, JobResponse, NodeId, PeerAddress,
+    parse_shard_address,
 };
 use futures::channel::oneshot;
 
@@ -52,7 +53,10 @@ impl Archive for MemoryArchive {
         self.send_request("PUT", name).await?;
         let previous = self.objects.borrow_mut().insert(name.into(), content.clone());
         // The data files of an export are named by their content.
-        assert!(previous.is_none_or(|previous| name.ends_with(".json.gz") && previous == content), "name={name} is used twice");
+        assert!(
+            previous.is_none_or(|previous| name.ends_with(".json.gz") && previous == content),
+            "name={name} is used twice"
+        );
         self.transmit_message().await
     }
 

@@ -434,7 +434,8 @@ fn test_export_that_continues_on_larger_caches_writes_each_item_once() {
         check.restart_cluster(|| check.host.cache_limit_bytes.set(Some(1 << 30))).await;
         check.wait_for_job().await?;
         let objects = check.host.archive.objects.borrow();
-        let (_, file_list) = objects.iter().find(|(name, _)| name.ends_with("manifest-files.json")).context("no list")?;
+        let (_, file_list) =
+            objects.iter().find(|(name, _)| name.ends_with("manifest-files.json")).context("no list")?;
         let file_list = String::from_utf8_lossy(file_list);
         ensure!(list_files().iter().all(|name| file_list.contains(name)), "files={:?}", list_files());
         Ok(())

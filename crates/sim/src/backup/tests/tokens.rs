@@ -170,7 +170,10 @@ fn test_restore_keeps_its_names_reserved_until_it_has_loaded_the_tokens() {
         check.start_restore_without_tokens().await?;
         check.sleep_seconds(120).await;
         let response = check.execute_request(Request::JobStatus).await?;
-        ensure!(matches!(&response, Response::Job(job) if job.phase.contains("the test's outage")), "response={response:?}");
+        ensure!(
+            matches!(&response, Response::Job(job) if job.phase.contains("the test's outage")),
+            "response={response:?}"
+        );
         ensure!(check.find_table(TABLE_NAME).await?.is_none(), "the table is published without its tokens");
         let (creation, timeout) = (pin!(check.simulation.create_table(TABLE_NAME)), pin!(check.sleep_seconds(10)));
         ensure!(matches!(select(creation, timeout).await, Either::Right(_)), "a client has taken a reserved name");
