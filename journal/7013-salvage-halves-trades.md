@@ -22,7 +22,7 @@ A group's time of completeness now comes only from entries that are known to be 
 
 **Why the keys cannot be listed.** A trade writes `a` in group A and `b` in group B, and A checkpoints after its end. B's replica stopped before the prepare. In a second history the trade writes `a` and `c`.
 Both leave the same directories, since a token has only a digest. A list would need the keys of every past trade on each participant, for as long as any replica of another group can lag, which has no bound.
-So the table is named, and the salvage stops without the flag.
+So the table is named, and the salvage stops without the flag. `test_salvage_of_a_minority_lists_a_half_trade_from_before_a_checkpoint` is expected to fail.
 
 **Cost.** An idle group looks the same, so most salvages from a minority need the flag. The process test of a salvage from one node passes it.
 

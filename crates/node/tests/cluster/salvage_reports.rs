@@ -94,8 +94,8 @@ fn test_quarantined_copy_supplies_keys_and_counts_for_no_majority() {
     assert_items(&mut Salvage::new(Vec::new(), vec![open_node(&second)], || {}).unwrap(), &table, &[create_item(0, 0)]);
 }
 
-#[test]
-fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
+/// Returns the cluster, the buyers, and a salvage whose sellers have checkpointed a trade that its buyers lack.
+fn salvage_checkpointed_half_trade() -> (Cluster, Table, Salvage) {
     let (mut cluster, sellers, buyers) = create_disjoint_tables();
     buyers.put_items(&mut cluster, 0, 1..2, 0);
     cluster.advance_time(Duration::from_secs(3));
@@ -112,6 +112,19 @@ fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
     }
     let mut salvage = open_salvage(&[&cluster.disks[seller_node].create_image(), &lagging_image]);
     assert_eq!(list_items(&mut salvage)[..2], [create_item(0, 1), create_item(1, 0)]);
+    (cluster, buyers, salvage)
+}
+
+#[test]
+#[should_panic(expected = "known issue 13")]
+fn test_salvage_of_a_minority_lists_a_half_trade_from_before_a_checkpoint() {
+    let (_, _, salvage) = salvage_checkpointed_half_trade();
+    assert!(!salvage.get_undecided_transactions().is_empty(), "known issue 13: only the trade's table is named");
+}
+
+#[test]
+fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
+    let (cluster, buyers, salvage) = salvage_checkpointed_half_trade();
     assert!(salvage.get_undecided_transactions().is_empty() && salvage.find_unverified_time(&buyers.0).is_some());
 
     let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
