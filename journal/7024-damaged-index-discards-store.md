@@ -17,9 +17,10 @@ That left wider damage to those parts, the range deletions, the MANIFEST, and an
 only after both files have synced it, so either file has every record on which a deletion or an acknowledgment depends. Whichever is read, the start still demands that all its tables exist and hold the last checkpoint.
 
 **Left.** Damage to both copies costs the store, and so does a table file that is missing or cut within its data blocks. Its metadata file could recreate it as all damaged blocks,
-but each of those is confirmed and discarded by itself, in over 20 ms, which takes minutes for one file; that was not built. A table has no metadata file for a moment after it is written, nor on a full disk or after
+but each of those is discarded and synced by itself, which is slow for a large file; that was not built. A table has no metadata file for a moment after it is written, nor on a full disk or after
 the upgrade, until the scrubber's next pass. An unreadable sector or a hard link still stops the node once, so it needs a supervisor that restarts it.
 
-**Cost.** A second sync for each change of the MANIFEST, and the metadata files of [bug 54](7054-sparse-blocks-lose-intact-keys.md).
+**Cost.** A store in which most blocks are damaged now opens, and is repaired block by block, which is slower than its replacement was. The blocks of one read therefore share the delays that confirm their damage.
+A second sync for each change of the MANIFEST, and the metadata files of [bug 54](7054-sparse-blocks-lose-intact-keys.md).
 
 **Tests.** `metadata_copies.rs` and `table_repair.rs` in `crates/rocksdb/tests/damage`. `test_missing_table_file_costs_less_than_the_store` is expected to fail. The test of flipped bits no longer accepts a refused store. The tests of a store that must be refused now damage both manifests.

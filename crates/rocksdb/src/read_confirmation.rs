@@ -15,7 +15,7 @@ use crate::TableIo;
 use crate::tables::{Extent, TableReader, read_extents};
 
 /// The delays before the further reads of data that has failed its checksum.
-const INVALID_DATA_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
+pub(crate) const INVALID_DATA_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
 /// Likewise after `EIO`.
 pub(crate) const UNREADABLE_DATA_DELAYS: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(200), Duration::from_secs(1)];

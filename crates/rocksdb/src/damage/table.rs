@@ -14,7 +14,7 @@ use crate::lookup::footer::{
     FOOTER_BYTES, Footer, INDEX_BLOCK_NAME, PROPERTIES_BLOCK_NAME, collect_entries, decode_handles,
 };
 use crate::lookup::hash_key;
-use crate::read_confirmation::{DeviceFile, is_invalid, retry_read};
+use crate::read_confirmation::{DeviceFile, INVALID_DATA_DELAYS, is_invalid, retry_read};
 
 /// The size of one read of data blocks, unless a block is larger.
 const STEP_BYTES: u64 = 256 << 10;
@@ -153,6 +153,29 @@ impl DeviceTable {
         entries.ok_or_else(|| describe_damage("index", self.index_handle.offset))
     }
 
+    fn find_valid_block<'a>(
+        &self,
+        reads: &'a [Vec<u8>],
+        offsets: &Range<u64>,
+        handle: BlockHandle,
+    ) -> Option<&'a [u8]> {
+        reads.iter().find_map(|data| handle.verify_block(data, offsets.start, self.footer.checksum_context))
+    }
+
+    /// Reads `offsets` until each block of `step` has passed its checksum once, a read fails or the delays are used up.
+    /// The blocks share the delays, since a whole file can be damaged.
+    fn read_step(&self, step: &[IndexEntry], offsets: &Range<u64>) -> Vec<Vec<u8>> {
+        let (mut reads, mut delays) = (Vec::new(), INVALID_DATA_DELAYS.into_iter());
+        while let Ok(data) = self.file.read_bytes(offsets.clone()) {
+            reads.push(data);
+            let has_invalid_block =
+                step.iter().any(|(handle, _)| self.find_valid_block(&reads, offsets, *handle).is_none());
+            let Some(delay) = delays.next().filter(|_| has_invalid_block) else { break };
+            std::thread::sleep(delay);
+        }
+        reads
+    }
+
     /// Reads the data blocks of `index`. Until it finds damage, it passes the size of each read to `pace_read`, and
     /// fails with `Interrupted` if that returns false.
     pub fn inspect_blocks(
@@ -163,12 +186,13 @@ impl DeviceTable {
         let mut inspection = Inspection::default();
         let mut last_key = Vec::new();
         for (step, offsets) in list_steps(index) {
-            // After a failure, each block is read by itself.
-            let data = self.file.read_bytes(offsets.clone()).unwrap_or_default();
+            let reads = self.read_step(step, &offsets);
             for (handle, index_key) in step {
                 let block = DataBlock { handle: *handle, lower_bound: last_key.clone(), index_key: index_key.clone() };
-                let result = match handle.verify_block(&data, offsets.start, self.footer.checksum_context) {
+                let result = match self.find_valid_block(&reads, &offsets, *handle) {
                     Some(contents) => Ok(inspection.add_block(&block, contents)),
+                    None if reads.len() > INVALID_DATA_DELAYS.len() => Err(describe_damage("block", handle.offset)),
+                    // A read has failed, so each block is read by itself.
                     None => self.read_block(*handle).map(|contents| inspection.add_block(&block, &contents)),
                 };
                 last_key = match result {
