@@ -25,7 +25,9 @@ still has the table that the request saw. So a creation either follows the recor
 are the same bytes. Only a lookup could separate them, and that would tell someone without a key whether a write was applied, and let them load every group. The fence also assumes that the client's clock was not set back between two tries.
 
 **Cost.** If the first attempt of a plain write is throttled and its table is missing or its key invalid, the call ends with 500, whose message names the table. A write's error about its table or its keys
-takes a log entry of the controller or of the ledger. Above about 800 of them a second for five minutes, possible retries get 500 instead.
+takes a log entry of the controller or of the ledger. Above about 800 of them a second for five minutes, possible retries get 500 instead. The writes that ask the controller fail without its quorum: for about a second after the creation, or for as long as their client's clock is behind that of the refused one.
+
+For 320 s after a deletion, each write to that name asks every group. Those calls have a limit of their own, since the independent test of the fix saw them throttle the operations on other tables.
 
 **Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table`, `test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`,
 `test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` and `test_refusal_is_published_with_the_next_table_until_its_record_expires`.

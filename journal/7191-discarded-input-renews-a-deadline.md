@@ -8,6 +8,8 @@
 
 **Fix.** Each API thread has a heartbeat. A request whose latest byte arrived while the thread did not run for over a second is dated by the start of that pause (`api/src/arrival.rs`).
 
+A first version merged pauses that followed closely, and the independent test of the fix saw it refuse the writes of a node with repeated stalls.
+
 **Limit.** Such bytes still renew the deadline if they arrive after the pause, or without one, while the request waits to be read, as behind a flood of connections.
 
 **Cost.** After a pause of over 5 s, all writes that arrived during it are refused, even the latest. SDKs retry them.

@@ -14,21 +14,20 @@ pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 /// Covers the resolution of the kernel's idle times.
 const PAUSE_END_MARGIN: Duration = Duration::from_millis(20);
 
-/// The latest time in which a thread did not run for over [`MAX_UNMEASURED_AGE`]. Any byte resets the kernel's idle time,
-/// also one that TLS or HTTP discards, so a request that seems to have arrived in it can be as old as its start.
+/// The latest two times in which a thread did not run for over [`MAX_UNMEASURED_AGE`]. Any byte resets the kernel's idle time,
+/// also one that TLS or HTTP discards, so a request that seems to have arrived in one can be as old as its start.
 #[derive(Default)]
 pub(crate) struct PauseMonitor {
     /// `None` while no heartbeat runs.
     running_at: Cell<Option<Instant>>,
-    pause: Cell<Option<(Instant, Instant)>>,
+    /// The start and the end of each, oldest first. A short run between them may not have read every connection.
+    pauses: Cell<[Option<(Instant, Instant)>; 2]>,
 }
 
 impl PauseMonitor {
     pub fn record_heartbeat(&self, now: Instant) {
         if let Some(running_at) = self.running_at.replace(Some(now)).filter(|&time| now > time + MAX_UNMEASURED_AGE) {
-            // A short run may not have read every connection.
-            let previous_pause = self.pause.get().filter(|&(_, end)| running_at < end + HEARTBEAT_INTERVAL);
-            self.pause.set(Some((previous_pause.map_or(running_at, |(start, _)| start), now)));
+            self.pauses.set([self.pauses.get()[1], Some((running_at, now))]);
         }
     }
 
@@ -37,7 +36,7 @@ impl PauseMonitor {
         if self.running_at.get().is_some() {
             self.record_heartbeat(Instant::now());
         }
-        let pause = self.pause.get().filter(|&(_, end)| received_at <= end + PAUSE_END_MARGIN);
+        let pause = self.pauses.get().into_iter().flatten().find(|&(_, end)| received_at <= end + PAUSE_END_MARGIN);
         pause.map_or(received_at, |(start, _)| start.min(received_at))
     }
 }

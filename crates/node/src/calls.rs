@@ -26,9 +26,11 @@ pub(crate) enum CallOrigin {
 }
 
 impl Node {
-    /// Returns an overload of `limit` if the node cannot start a further call for a client.
+    /// Returns an overload of `limit` if the node cannot start a further call for a client. Lookups have a count of
+    /// their own, since one of them can ask every group.
     pub(crate) fn check_call_count(&self, limit: Limit) -> Result<(), Overload> {
-        let call_count = self.call_origins.len() as u64;
+        let other_count = self.call_origins.len() as u64 - self.lookup_call_count;
+        let call_count = if limit == Limit::RetryLookups { self.lookup_call_count } else { other_count };
         if call_count < MAX_CALL_COUNT { Ok(()) } else { Err(Overload::new(limit, None, call_count, MAX_CALL_COUNT)) }
     }
 
@@ -41,6 +43,7 @@ impl Node {
         request: GroupRequest,
         deadline: Option<MonotonicTime>,
     ) {
+        self.lookup_call_count += u64::from(matches!(origin, CallOrigin::RetryLookup { .. }));
         let token = self.call_origins.insert(origin) as u64;
         let deadline = deadline.unwrap_or(self.now + CALL_TIMEOUT);
         self.run_router(|router, context| router.submit_call(context, token, group_id, request, deadline));
@@ -66,7 +69,10 @@ impl Node {
             }
             CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
             CallOrigin::Job { token } => self.respond_to_job(token, JobResponse::Call(result)),
-            CallOrigin::RetryLookup { index } => self.finish_lookup_call(index, result),
+            CallOrigin::RetryLookup { index } => {
+                self.lookup_call_count -= 1;
+                self.finish_lookup_call(index, result);
+            }
             CallOrigin::RetryListing { table_id, group_id } => self.finish_listing_call(table_id, group_id, result),
         }
     }

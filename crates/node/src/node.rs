@@ -59,6 +59,8 @@ pub struct Node {
     pub(crate) stalls: StallMonitor,
     pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
+    /// Those of them that belong to `write_lookups`.
+    pub(crate) lookup_call_count: u64,
     pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) recreated_tables: RecreatedTableDeduplicator,
     pub(crate) write_lookups: Slab<WriteLookup>,
@@ -122,6 +124,7 @@ impl Node {
             stalls: StallMonitor::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
+            lookup_call_count: 0,
             delegated_replies: DelegatedReplies::default(),
             recreated_tables: RecreatedTableDeduplicator::default(),
             write_lookups: Slab::new(),

@@ -58,6 +58,8 @@ pub(super) struct Call<'a, B> {
     pub received_at: Instant,
     /// See [`Self::account_for_earlier_tries`].
     pub earlier_try_check: Option<EarlierTryCheck>,
+    /// The name that this execution could not resolve.
+    pub unresolved_name: Option<Box<str>>,
     /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
     nonce: OnceCell<u32>,
     read_deadline: OnceCell<Instant>,
@@ -72,6 +74,7 @@ impl<'a, B: Backend> Call<'a, B> {
             request,
             received_at,
             earlier_try_check: None,
+            unresolved_name: None,
             nonce: OnceCell::new(),
             read_deadline: OnceCell::new(),
             is_cache_bypassed: false,
@@ -117,7 +120,10 @@ impl<'a, B: Backend> Call<'a, B> {
         let find_cached_table = || self.server.table_cache.borrow_mut().find_table(&self.server.backend, name);
         let table = match (!self.is_cache_bypassed).then(find_cached_table).flatten() {
             Some(table) => table,
-            None => Box::pin(self.fetch_table(name)).await?,
+            None => {
+                let result = Box::pin(self.fetch_table(name)).await;
+                result.inspect_err(|_| self.unresolved_name = Some(name.into()))?
+            }
         };
         let arn = (reference.len() != name.len()).then(|| reference.into());
         self.used_tables.push(UsedTable {

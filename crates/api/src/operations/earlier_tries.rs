@@ -83,7 +83,8 @@ impl<B: Backend> Call<'_, B> {
     }
 
     async fn may_use_recreated_table(&self) -> bool {
-        let checks = self.iterate_tables().map(|table| self.find_writes(&table.name, Vec::new()));
+        let names = self.iterate_tables().map(|table| &*table.name).chain(self.unresolved_name.as_deref());
+        let checks = names.map(|name| self.find_writes(name, Vec::new()));
         join_all(checks).await.iter().any(|evidence| *evidence != Evidence::NoneApplies)
     }
 
@@ -113,6 +114,12 @@ impl<B: Backend> Call<'_, B> {
     async fn fence_transaction(&self, fence: WriteTransaction) -> Evidence {
         match self.execute_check(ClientRequest::Transaction(fence)).await {
             Ok(ClientResponse::Transaction(TransactionResult::Canceled(_))) | Err(ClientError::TableDropped) => {
+                Evidence::NoneApplies
+            }
+            // The token is another call's: this one is invalid, and was so unless one of its tables has been deleted.
+            Ok(ClientResponse::Transaction(TransactionResult::TokenMismatch))
+                if !self.request.is_possible_retry() && !self.may_use_recreated_table().await =>
+            {
                 Evidence::NoneApplies
             }
             Ok(_) => Evidence::MayApply,

@@ -70,3 +70,15 @@ fn test_retry_lists_no_write_to_a_deleted_table_as_unprocessed() {
         send_attempt(2).await.assert_error("InternalServerError", "the table was deleted");
     });
 }
+
+#[test]
+fn test_new_call_with_a_used_token_learns_of_its_missing_table() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut input = build_transaction(1);
+        fixture.call_successfully("TransactWriteItems", input.clone()).await;
+        input["TransactItems"][0]["Put"]["TableName"] = json!("absent");
+        let request = encode_request("TransactWriteItems", &format_sdk_headers("id", 1), input.to_string());
+        fixture.send_request(request).await.assert_error("ResourceNotFoundException", "absent");
+    });
+}

@@ -354,3 +354,13 @@ fn test_neither_retry_nor_copy_of_a_deletion_deletes_the_new_table() {
     assert_eq!(send_deletion(&mut cluster, 1), Err(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
     new_table.put_items(&mut cluster, 0, 0..1, 0);
 }
+
+#[test]
+fn test_lookups_for_a_deleted_table_refuse_no_table_operation() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 447, |_, _| {});
+    for id in 0..5_000 {
+        let calls = vec![CallIdentity::new(id, 1)];
+        cluster.submit_request(0, ClientRequest::FindWrites { table_name: TABLE_NAME.into(), calls });
+    }
+    cluster.execute_request(0, ClientRequest::Catalog(CatalogRequest::Describe { name: "other".into() })).unwrap();
+}
