@@ -17,3 +17,4 @@ An archive of 40d8802 has no tokens, and its restore says so. The independent te
 **Cost.** About 110 bytes in the change log for each transaction and each repeat, and up to ten minutes of tokens in each base. The tables appear later by the time of the load. Manifests have format version 2, which 40d8802 refuses.
 
 **Test.** `tokens.rs` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`.
+`test_trade_that_is_repeated_after_a_restore_of_the_last_release_applies_once` is expected to fail.

@@ -10,8 +10,8 @@ A cluster at new addresses pauses until `backup start`. One that finds later man
 
 The new chain starts at the cluster's own last manifest, unless its disks are older than that chain and may be from different moments. That manifest and its base must exist, and every group must accept its position. The first fix always began with a new base, so `backup start` on a paused original lost the paused seconds.
 
-**Open.** A block-level copy at the same addresses, started while the original is down, has the same bytes, inodes and messages as the restarted original, so no code can treat the two differently. It continues the backup and its retention. The original's seconds stay restorable for that period, and the original reports the other writer when it returns. A test of this case would be a test of a plain restart, so it has none.
+**Open.** A block-level copy at the same addresses, started while the original is down, has the same bytes, inodes and messages as the restarted original, so no code can treat the two differently. It continues the backup and its retention. The original's seconds stay restorable for that period, and the original reports the other writer when it returns.
 
 **Cost.** After all nodes have moved to new addresses at once, the backup waits for `backup start`. After a rollback, or a move of all directories at once, it waits 20 s and scans again, and the old objects stay until the operator deletes them.
 
-**Test.** `histories.rs` in `crates/sim/src/backup/tests/`.
+**Test.** `histories.rs` in `crates/sim/src/backup/tests/`. `test_block_level_copy_at_the_same_addresses_does_not_continue_the_backup` is expected to fail.

@@ -224,6 +224,17 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue 64")]
+    fn test_time_to_live_that_was_disabled_only_within_one_manifest_stays_disabled() {
+        // It is disabled from second 7 to second 9, and each manifest has the definition of its last second.
+        let find_attribute = |unix_seconds| (!(7..=9).contains(&unix_seconds)).then_some("expiry");
+        let [earlier, manifest, later] =
+            [1..=5, 6..=10, 11..=15].map(|seconds| build_manifest(seconds.clone(), 99, find_attribute(*seconds.end())));
+        let (is_disabled, _) = check_point(&earlier, manifest, later, 8);
+        assert!(is_disabled, "known issue 64: the time to live is restored");
+    }
+
+    #[test]
     fn test_table_that_outlived_no_round_is_reported() {
         for (exists_earlier, last_seconds, expected_report) in
             [(false, 8, true), (false, 10, true), (false, 11, false), (true, 8, false)]

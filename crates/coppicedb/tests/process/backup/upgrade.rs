@@ -11,6 +11,9 @@ use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, process::Command, time::UNIX_EPOCH};
 
 const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4.tar.gz");
+/// Only the destination of a backup of that commit, during which one trade with a token added 100 gold.
+const TRADE_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4-trade.tar.gz");
 const LAST_ARCHIVED_TIME: u64 = 1_799_419_776;
 
 #[derive(Deserialize)]
@@ -21,10 +24,14 @@ struct Expected {
 }
 
 /// Extracts the members `names`, or else all.
-fn extract_archive(sandbox: &Sandbox, names: &[&str]) -> Expected {
+fn extract_members(sandbox: &Sandbox, path: &str, names: &[&str]) {
     let mut command = Command::new("tar");
-    command.args(["--extract", "--gzip", "--file", ARCHIVE_PATH]).args(names).current_dir(sandbox.get_path(""));
+    command.args(["--extract", "--gzip", "--file", path]).args(names).current_dir(sandbox.get_path(""));
     assert!(command.status().unwrap().success(), "command={command:?}");
+}
+
+fn extract_archive(sandbox: &Sandbox, names: &[&str]) -> Expected {
+    extract_members(sandbox, ARCHIVE_PATH, names);
     serde_json::from_slice(&fs::read(sandbox.get_path("expected.json")).unwrap()).unwrap()
 }
 
@@ -96,4 +103,29 @@ fn test_running_backup_continues_after_the_upgrade() {
     assert_restored(&sandbox, wait_until_archived(), &expected.final_tables);
     assert_archived_seconds(&sandbox, &expected);
     assert_eq!(fs::read_dir(sandbox.get_path("archive/manifests")).unwrap().count(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue 13")]
+fn test_trade_that_is_repeated_after_a_restore_of_the_last_release_applies_once() {
+    let cluster = Cluster::start_in(Sandbox::new(), "");
+    let sandbox = &cluster.sandbox;
+    extract_members(sandbox, TRADE_ARCHIVE_PATH, &[]);
+    let source = sandbox.get_path("archive");
+    sandbox.expect_success(&format!("restore --source file://{} --endpoint {}", source.display(), sandbox.get_url(0)));
+    let mut client = cluster.create_client();
+    let read_gold = |client: &mut Client| {
+        let request = json!({ "TableName": "wallets", "Key": { "pk": { "S": "a" } }, "ConsistentRead": true });
+        client.call_operation("GetItem", &request).unwrap()["Item"]["gold"]["N"].take()
+    };
+    assert_eq!(read_gold(&mut client), "100");
+    let update = json!({
+        "TableName": "wallets",
+        "Key": { "pk": { "S": "a" } },
+        "UpdateExpression": "ADD gold :price",
+        "ExpressionAttributeValues": { ":price": { "N": "100" } },
+    });
+    let trade = json!({ "TransactItems": [{ "Update": update }], "ClientRequestToken": "trade" });
+    client.call_operation("TransactWriteItems", &trade).unwrap();
+    assert_eq!(read_gold(&mut client), "100", "known issue 13");
 }

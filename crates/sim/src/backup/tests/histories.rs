@@ -202,3 +202,25 @@ fn test_copy_that_takes_over_does_not_publish_its_paused_seconds() {
         Ok(())
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue 66")]
+fn test_block_level_copy_at_the_same_addresses_does_not_continue_the_backup() {
+    run_test(async |check| {
+        let start_copy = || {
+            let world = check.simulation.get_world();
+            world.machines.iter().for_each(|machine| machine.disk.restore_image(&machine.disk.create_image()));
+        };
+        check.restart_cluster(start_copy).await;
+        check.put_item(2).await?;
+        check.sleep_seconds(60).await;
+        let job = check.restore_tables(None, "-copy").await?.context("the latest time is in a gap")?;
+        let key = ItemAddress::new(check.get_table_id(&format!("{TABLE_NAME}-copy")).await?, 2, 0).build_key();
+        let items = check.simulation.read_items([key]).await.context("the read failed")?;
+        ensure!(
+            items == [None] || !job.caveats.warnings.is_empty(),
+            "known issue 66: the copy's item is restored silently"
+        );
+        Ok(())
+    });
+}
