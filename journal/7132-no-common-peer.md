@@ -7,6 +7,8 @@
 **Fix.** From the fourth round, a search accepts a *long* detour, each of whose hops may be an ordinary detour that already exists. Members of one group have one wherever they need it, so a gateway reaches a leader through any
 follower that it reaches. A relay still passes a frame on unchanged and once, and a long detour is never a hop of another, so no frame loops or arrives twice. Deadlines are those of the frame's own header, as before.
 
+The independent test of this fix found that a detour which a late round had found stayed long although both hops were direct, and so could not be a hop itself. A long detour is now probed as an ordinary one too, and becomes one if that probe returns.
+
 **Cost.** None on a healthy network. A relay starts no search for a long probe, since probes of a dead node would then cause each other, and a sparse cluster sends none.
 
 **Tests.** `node/tests/cluster/detours.rs`.

@@ -243,8 +243,10 @@ impl Links {
         if now < link.keeps_direct_until || !is_relay_reachable {
             return;
         }
-        if link.detour.is_some() {
-            link.detour = Some(detour);
+        if let Some(current) = &mut link.detour {
+            // The peer's frames can be older than the probe that has shortened the detour.
+            *current =
+                Detour { is_long: detour.is_long && (current.is_long || current.relay != detour.relay), ..detour };
         } else {
             self.start_detour(node_id, detour, now);
         }
@@ -267,7 +269,13 @@ impl Links {
             // A connection that is this slow would be suspect again at once.
             None if link.detour.is_some() && round_trip > self.reply_timeout => {}
             None => return self.restore_direct_path(node_id, now),
-            Some(_) if link.probe_round_count.is_none() || !is_relay_reachable => {}
+            Some(_) if !is_relay_reachable => {}
+            Some(detour) if !detour.is_long && link.detour == Some(Detour { is_long: true, ..detour }) => {
+                link.detour = relay;
+                link.probe_round_count = None;
+                link.reply_due_at = None;
+            }
+            Some(_) if link.probe_round_count.is_none() => {}
             Some(_) if relay == link.detour => {
                 link.probe_round_count = None;
                 link.reply_due_at = None;
@@ -359,6 +367,10 @@ impl Links {
         link.has_traffic = false;
         link.next_probe_at = now + max_interval;
         self.events.push(LinkEvent::SendProbe { node_id, relay: None });
+        // Both hops of a long detour can be direct, and only a detour that is not long can be a hop of another.
+        let shortened_detour =
+            link.detour.filter(|detour| detour.is_long).map(|detour| Detour { is_long: false, ..detour });
+        self.events.extend(shortened_detour.map(|detour| LinkEvent::SendProbe { node_id, relay: Some(detour) }));
         let Some(round) = link.probe_round_count.map(|count| if is_after_idle_time { 0 } else { count }) else {
             return;
         };

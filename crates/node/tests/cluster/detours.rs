@@ -61,3 +61,22 @@ fn test_long_detour_follows_changes_of_its_links() {
         });
     }
 }
+
+#[test]
+fn test_detour_that_is_found_after_a_partition_can_be_a_hop_of_a_long_one() {
+    let gateway = 3;
+    let mut cluster = Cluster::start_waiting_nodes(4, 1, |index, config| config.is_gateway_only = index == gateway);
+    cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
+    let table = Table::create_table(&mut cluster);
+    cluster.advance_time(5 * SECOND);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let [near_follower, far_follower] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.isolate_node(gateway);
+    cluster.isolate_node(far_follower);
+    cluster.advance_time(8 * SECOND);
+    for (left, right) in [(gateway, far_follower), (far_follower, near_follower)] {
+        cluster.blocked_links.retain(|&link| link != (left, right) && link != (right, left));
+    }
+    cluster.advance_time(15 * SECOND);
+    table.put_items(&mut cluster, gateway, 0..1, 1);
+}
