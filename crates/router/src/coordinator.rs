@@ -6,7 +6,8 @@
 //!   will not be sent again, or the ledger key's owner has answered with an abort.
 //! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
 //!   If the ledger key's owner may be unavailable, it also revokes the intents, which no recoverer can then commit.
-//! - No key is prepared while the group of another is known to lack a quorum.
+//! - No data key is prepared while a participant is known to lack a quorum. An attempt may then prepare only the ledger
+//!   key, to learn whether the token was used, and never commits.
 //! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
 //! - "Not applied" is reported only if no earlier try of the SDK call can commit. A yes or no vote of the ledger key's
 //!   owner proves that, unless the try has no number. Such a try fences all tries of its call in one more attempt
@@ -51,6 +52,8 @@ pub(crate) struct Coordinator {
     retry_count: u32,
     refusal_count: u32,
     are_earlier_tries_fenced: bool,
+    /// An attempt without data keys has found the token unused.
+    has_checked_token: bool,
     /// See [`LedgerWrite::is_key_ambiguous`].
     is_key_ambiguous: bool,
     /// The reasons of a cancellation that is reported once all tries of the call are fenced.
@@ -60,6 +63,8 @@ pub(crate) struct Coordinator {
     /// One entry for each write, and a last one for the ledger key.
     key_states: SmallVec<[KeyState; 16]>,
     pending_key_count: usize,
+    /// The attempt prepares only the ledger key.
+    is_token_check: bool,
     /// An intent of this attempt blocks an older transaction.
     is_wounded: bool,
     /// The highest vote of the data keys. A recoverer computes the same value, since it probes only those.
@@ -84,6 +89,8 @@ impl Coordinator {
             priority,
             retry_count: 0,
             refusal_count: 0,
+            has_checked_token: false,
+            is_token_check: false,
             attempt: priority,
             key_states: SmallVec::new(),
             pending_key_count: 0,
@@ -245,7 +252,13 @@ impl Coordinator {
         self.timestamp = Timestamp::default();
         self.vote_queries.clear();
         step.start_phase();
-        if let Some(key) = step.find_unavailable_key(writes.iter().map(|write| &write.key).chain([ledger_key])) {
+        let all_keys = std::iter::once(ledger_key).chain(writes.iter().map(|write| &write.key));
+        let unavailable_key = step.find_unavailable_key(all_keys);
+        self.is_token_check = unavailable_key.is_some_and(|key| key != ledger_key) && !self.has_checked_token;
+        if self.is_token_check {
+            self.key_states[..writes.len()].fill(KeyState::Released);
+            self.pending_key_count = 1;
+        } else if let Some(key) = unavailable_key {
             // A read locks nothing, and its answer shows that the quorum is back.
             self.key_states.fill(KeyState::Released);
             let keys = [key.clone()].into();
@@ -266,7 +279,7 @@ impl Coordinator {
                 cancellation: cancellation.cloned().unwrap_or_default(),
                 keys,
             }),
-            writes: writes.clone(),
+            writes: if self.is_token_check { Vec::new() } else { writes.clone() },
             read_lock_timeout: self.read_lock_timeout,
         };
         step.call_owners(GroupRequest::Prepare(prepare), backoff_exponent, self.deadline);
@@ -315,6 +328,9 @@ impl Coordinator {
         if self.pending_key_count > 0 {
             self.release_unneeded_intents(step);
             Transition::Continue
+        } else if self.is_token_check {
+            self.has_checked_token = true;
+            self.restart_transaction(step, |_| {})
         } else if self.cancellation.rejections.is_empty() {
             self.commit(step, self.timestamp)
         } else {

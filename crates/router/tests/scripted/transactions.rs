@@ -109,21 +109,45 @@ fn test_no_key_is_prepared_while_a_participant_lacks_a_quorum() {
         fixture.submit_request(ClientRequest::Read([key].into(), 1));
         assert!(fixture.fail_until_response(&GroupError::NotLeader { leader: None }).0.is_err());
         fixture.advance_time(60_000);
+        let submit_transaction = |fixture: &mut Fixture| {
+            fixture.submit_transaction(1);
+            if lost_group != LEDGER_GROUP {
+                assert_eq!(fixture.transport.requests.len(), 1, "only the token is checked");
+                assert_eq!(fixture.answer_prepare(LEDGER_GROUP, YES).writes, []);
+                assert_eq!(fixture.take_response(), None);
+                assert_eq!(fixture.take_released_keys(), [create_ledger_key()]);
+            }
+        };
 
-        fixture.submit_transaction(1);
+        submit_transaction(&mut fixture);
         fixture.advance_time(5_200);
         assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
         for sent in std::mem::take(&mut fixture.transport.requests) {
             assert!(sent.group_id == GroupId(lost_group) && sent.request.is_item_read(), "sent={sent:?}");
         }
 
-        fixture.submit_transaction(1);
+        submit_transaction(&mut fixture);
         let items = GroupResponse::Items { items: [None].into_iter().collect(), version: create_version(lost_group) };
         fixture.answer_request(lost_group, Ok(items));
         for group in [1, 2, LEDGER_GROUP] {
             fixture.answer_prepare(group, YES);
         }
         assert_eq!(fixture.take_response(), create_response(TransactionResult::Committed(Timestamp(10))));
+    }
+}
+
+#[test]
+fn test_used_token_is_answered_while_an_item_lacks_a_quorum() {
+    for (vote, expected_result) in [
+        (Vote::AlreadyCommitted(Timestamp(3)), TransactionResult::Committed(Timestamp(3))),
+        (Vote::TokenMismatch, TransactionResult::TokenMismatch),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.submit_request(ClientRequest::Read([create_key(2, 0)].into(), 1));
+        assert!(fixture.fail_until_response(&GroupError::NotLeader { leader: None }).0.is_err());
+        fixture.submit_transaction(1);
+        fixture.answer_prepare(LEDGER_GROUP, Ok(vote));
+        assert_eq!(fixture.take_response(), create_response(expected_result));
     }
 }
 
