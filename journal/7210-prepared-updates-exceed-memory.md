@@ -12,6 +12,6 @@ A refused prepare is not executed, and the count is only in memory.
 
 **Cost.** Such a load gets `ThrottlingException`, and so can a small update in a leaf of large items meanwhile.
 
-**Left.** The limit is for each group, and one transaction may exceed it: 100 updates of 400 KB log 40 MB, which DynamoDB refuses.
+**Left.** The limit is for each group, and one transaction may exceed it: 100 updates of 400 KB log 40 MB, which DynamoDB refuses. No fix of that was tried, and `test_one_prepare_does_not_exceed_the_limit` is expected to fail.
 
 **Tests.** `partition/tests/partition/pending_updates.rs`.

@@ -1,4 +1,4 @@
-//! A new leader loads its state in steps of bounded size.
+//! A leader handles many intents in steps of bounded size.
 
 use crate::harness::*;
 
@@ -16,4 +16,18 @@ fn test_new_leader_loads_many_intents_in_several_turns() {
     });
     assert_eq!(loaded_count, INTENT_COUNT);
     assert!(cluster.load_step_count >= 10, "step_count={}", cluster.load_step_count);
+}
+
+#[test]
+#[should_panic(expected = "known issue 27")]
+fn test_recovery_of_many_overdue_intents_starts_in_several_turns() {
+    const INTENT_COUNT: u32 = 20_000;
+    let mut cluster = Cluster::new();
+    for sort_key in 0..INTENT_COUNT {
+        cluster.prepare_write(create_put(&create_key("player", sort_key), 0));
+    }
+    cluster.now = cluster.now + std::time::Duration::from_secs(2);
+    cluster.call_leader(ROOT, coppicedb_protocol::GroupLeader::handle_tick);
+    let recovery_count = cluster.recoveries.len();
+    assert!(recovery_count < INTENT_COUNT as usize, "known issue 27: one turn has recovery_count={recovery_count}");
 }

@@ -57,3 +57,20 @@ fn test_undecidable_updates_do_not_keep_the_limit() {
     cluster.advance_time(Duration::from_millis(5_200));
     cluster.prepare_write(create_add(&keys[2], 1));
 }
+
+#[test]
+#[should_panic(expected = "known issue 210")]
+fn test_one_prepare_does_not_exceed_the_limit() {
+    let (mut cluster, keys) = create_large_items();
+    let attempt = cluster.issue_attempt_id();
+    let prepare = Prepare {
+        attempt,
+        priority: attempt,
+        ledger_key: create_ledger_key("token"),
+        ledger_write: None,
+        writes: keys.iter().map(|key| create_add(key, 1)).collect(),
+        read_lock_timeout: None,
+    };
+    let reply = cluster.execute_request(ROOT, GroupRequest::Prepare(prepare));
+    assert!(!matches!(reply, Ok(GroupResponse::Vote(Vote::Yes(_)))), "known issue 210: three items were prepared");
+}
