@@ -51,6 +51,23 @@ pub enum AdminRequest {
     Time,
 }
 
+impl AdminRequest {
+    /// Returns the name of the table that the request needs.
+    pub(crate) fn get_table_name(&self) -> Option<&str> {
+        match self {
+            Self::Tree { table }
+            | Self::TreeSummary { table, .. }
+            | Self::TreeOutline { table, .. }
+            | Self::HotKeys { table, .. }
+            | Self::TableSize { table }
+            | Self::Split { table, .. }
+            | Self::Migrate { table, .. }
+            | Self::SetLimits { table, .. } => Some(table),
+            _ => None,
+        }
+    }
+}
+
 /// The answer to an [`AdminRequest`]. It serializes as its content, so a client deserializes the content's type.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 #[serde(untagged)]

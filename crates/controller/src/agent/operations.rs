@@ -20,6 +20,8 @@ use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 
 const INIT_TIMEOUT: Duration = Duration::from_secs(120);
+/// The time for which a request waits for a map with a table that the controller has.
+const MAP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_BUCKET_COUNT: u32 = 4_096;
 /// The interval at which a request checks the local map or health again.
 const LOCAL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -31,6 +33,15 @@ type Descriptions = BTreeMap<NodeId, NodeDescription>;
 pub(super) enum Operation {
     Discover(Box<Discovery>),
     AwaitReplication {
+        deadline: MonotonicTime,
+    },
+    /// Asks the controller about the table of `request`, which the local map lacks.
+    FindTable {
+        request: AdminRequest,
+        response: Option<GroupResponse>,
+    },
+    AwaitTable {
+        request: AdminRequest,
         deadline: MonotonicTime,
     },
     Status(Descriptions),
@@ -77,7 +88,9 @@ impl Operation {
             (Self::Inspect(collector), Target::Group(id, _), Reply::Group(GroupResponse::Inspection(inspection))) => {
                 collector.add_inspection(*id, inspection);
             }
-            (Self::Change { response, .. }, _, Reply::Group(reply)) => *response = Some(reply),
+            (Self::Change { response, .. } | Self::FindTable { response, .. }, _, Reply::Group(reply)) => {
+                *response = Some(reply)
+            }
             (Self::Remove { unconfirmed_addresses, .. }, Target::Node(address, _), Reply::Node(Answer::Removed)) => {
                 unconfirmed_addresses.retain(|other| other != address);
             }
@@ -117,10 +130,35 @@ fn finish_change(group_id: GroupId, message: String, response: Option<GroupRespo
     confirm_change(result.map_err(AdminError::Refused)?)
 }
 
+/// Only the controller knows that a table does not exist, because the local map can be outdated.
+fn finish_table_lookup(now: MonotonicTime, request: AdminRequest, response: Option<GroupResponse>) -> StepResult {
+    let name = request.get_table_name().unwrap_or_default();
+    match response.as_ref().and_then(ControllerResponse::from_group_response) {
+        Some(ControllerResponse::Catalog { response: CatalogResponse::Table(table), .. }) if !table.is_deleting => {
+            Ok(Step::Wait(Operation::AwaitTable { request, deadline: now + MAP_TIMEOUT }, now))
+        }
+        Some(ControllerResponse::Catalog {
+            response: CatalogResponse::Table(_) | CatalogResponse::NotFound, ..
+        }) => Err(create_missing_table_error(name)),
+        _ => Err(AdminError::Unavailable(format!(
+            "this node knows no table {name:?}, and the controller did not answer"
+        ))),
+    }
+}
+
+fn create_missing_table_error(name: &str) -> AdminError {
+    AdminError::NotFound(format!("table {name:?} does not exist"))
+}
+
 impl Agent {
     fn find_table(&self, name: &str) -> Result<Arc<TableRecord>, AdminError> {
         let table = self.get_map().tables.values().find(|table| table.name == name && !table.is_deleting);
-        table.cloned().ok_or_else(|| AdminError::NotFound(format!("table {name:?} does not exist")))
+        table.cloned().ok_or_else(|| create_missing_table_error(name))
+    }
+
+    /// Returns the table name of `request` if the local map has no such table.
+    fn get_unknown_table_name<'a>(&self, request: &'a AdminRequest) -> Option<&'a str> {
+        request.get_table_name().filter(|name| self.find_table(name).is_err())
     }
 
     fn find_shards(&self, node_id: NodeId) -> Result<Vec<&NodeRecord>, AdminError> {
@@ -190,6 +228,11 @@ impl Agent {
         if !matches!(request, AdminRequest::Init | AdminRequest::Health) && !self.is_in_cluster() {
             let message = "this node is not in a cluster yet: run `coppice init`, or check its --join addresses";
             return Err(AdminError::Unavailable(message.into()));
+        }
+        if let Some(name) = self.get_unknown_table_name(&request) {
+            let lookup = encode_catalog_request(CatalogRequest::Describe { name: name.into() });
+            let targets = vec![Target::Group(GroupId::CONTROLLER, lookup)];
+            return Ok(Step::Call(Operation::FindTable { request, response: None }, targets));
         }
         match request {
             AdminRequest::Init if self.config.node.is_gateway_only => {
@@ -269,6 +312,14 @@ impl Agent {
                 "the cluster is bootstrapped, but not fully replicated after {INIT_TIMEOUT:?}; see `coppice status`"
             ))),
             Operation::AwaitReplication { .. } => Ok(Step::Wait(operation, now + LOCAL_CHECK_INTERVAL)),
+            Operation::FindTable { request, response } => finish_table_lookup(now, request, response),
+            Operation::AwaitTable { request, deadline } => match self.get_unknown_table_name(&request) {
+                None => self.start_operation(now, request),
+                Some(name) if now >= deadline => {
+                    Err(AdminError::Unavailable(format!("this node's map lacks table {name:?} after {MAP_TIMEOUT:?}")))
+                }
+                Some(_) => Ok(Step::Wait(Operation::AwaitTable { request, deadline }, now + LOCAL_CHECK_INTERVAL)),
+            },
             Operation::Status(descriptions) => {
                 let mut status = build_status(self.get_map(), &descriptions);
                 status.conflicting_clusters = self.conflicting_clusters.list_addresses(now);

@@ -1,5 +1,6 @@
 //! Tests of whole nodes in one process.
 
+mod admin_tables;
 mod bandwidth;
 mod calls;
 mod control_plane;
