@@ -11,4 +11,14 @@
 | 1b6df22 | Too weak: one good sample in about 15 runs passes | Restored: one run of 30 s must be spread in ten consecutive samples. Six runs on a busy machine were, from the third second to their end. |
 | 6545f4a | A report counts twice the earlier failure rate as recovered | Restored: it requires 0.1% again, and says when there is no healthy baseline (`test_failures_before_the_fault_do_not_count_as_recovered`) |
 
-The thirty tests that went with the old flow control have not been reviewed.
+## The tests of the old flow control
+
+Commits 12cfcb8, 4fcd194 and 5a6b74d removed or renamed 38 tests. An independent review read each. Ten tested mechanisms that are gone: limits by latency, pacing and polling.
+Twenty-four have a successor or are back. Four checked behaviour that nothing checked any more, and the product still had it:
+
+| Behaviour | Test now |
+| --- | --- |
+| An overloaded gateway serves retries first, and refuses what has waited for 1 s | `test_busy_gateway_starts_retries_first_and_refuses_after_one_second`, `test_try_number_of_a_read_reaches_the_backend` |
+| A retried write has priority | `test_retried_write_starts_before_waiting_first_tries` |
+| No recovery waits behind requests | `test_recovery_does_not_wait_behind_requests` |
+| Distance adds no wait in the gateway | `test_distant_leader_leaves_no_request_waiting_in_the_gateway` |

@@ -29,3 +29,15 @@ fn test_pages_that_wait_for_memory_do_not_delay_a_small_read() {
         assert!(!is_refused && latency < Duration::from_millis(150), "latency={latency:?}");
     });
 }
+
+#[test]
+fn test_try_number_of_a_read_reaches_the_backend() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let key_body = json!({ "TableName": TABLE, "Key": build_key("a", 1) });
+        for (operation, body) in [("GetItem", key_body), ("Scan", json!({ "TableName": TABLE }))] {
+            fixture.send_request(encode_request(operation, &format_sdk_headers("call", 3), body.to_string())).await;
+            assert_eq!(fixture.requests.take().last().unwrap().get_try_number(), 3, "operation={operation}");
+        }
+    });
+}

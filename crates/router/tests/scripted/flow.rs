@@ -52,14 +52,21 @@ struct ModelLeader {
 /// Offers `rate_per_ms` writes to each leader for 10 s. Returns the answers per millisecond and the longest queueing
 /// delay of each, over the second half.
 fn run_leaders<const N: usize>(rate_per_ms: usize, leaders: [(usize, u64); N]) -> [(f64, u64); N] {
-    let mut fixture = create_fixture(3);
+    run_leaders_on(&mut create_fixture(3), rate_per_ms, leaders)
+}
+
+fn run_leaders_on<const N: usize>(
+    fixture: &mut Fixture,
+    rate_per_ms: usize,
+    leaders: [(usize, u64); N],
+) -> [(f64, u64); N] {
     let mut leaders = leaders.map(|(capacity_per_ms, distance_ms)| ModelLeader {
         capacity_per_ms,
         distance_ms,
         ..Default::default()
     });
     for time_ms in 0..10_000 {
-        (1..=N).for_each(|group| submit_writes(&mut fixture, group as u32, rate_per_ms));
+        (1..=N).for_each(|group| submit_writes(fixture, group as u32, rate_per_ms));
         for sent in fixture.transport.requests.drain(..) {
             leaders[sent.group_id.0 as usize - 1].queue.push_back((time_ms, sent));
         }
@@ -374,4 +381,51 @@ fn test_standing_backlog_is_served_in_arrival_order_without_a_refusal() {
         let tokens = fixture.router.get_output_mut().responses.iter().map(|response| response.0);
         assert!(tokens.eq(0..5_000 - backlog_count), "backlog_count={backlog_count}");
     }
+}
+
+#[test]
+fn test_distant_leader_leaves_no_request_waiting_in_the_gateway() {
+    let mut fixture = create_fixture(3);
+    run_leaders_on(&mut fixture, 4, [(8, 150)]);
+    assert_eq!(fixture.router.get_waiting_count(), 0);
+}
+
+#[test]
+fn test_busy_gateway_starts_retries_first_and_refuses_after_one_second() {
+    let mut fixture = create_fixture(3);
+    fixture.gateway_delay = Duration::from_secs(1);
+    fixture.advance_time(1);
+    submit_writes(&mut fixture, 1, MIN_CREDIT_COUNT + 100);
+    submit_read(&mut fixture, 0, 2);
+    assert!(fixture.router.is_overloaded());
+    fixture.answer_request(1, WRITTEN);
+    fixture.advance_time(990);
+    assert!(matches!(fixture.transport.requests.last().unwrap().request, GroupRequest::Read { .. }));
+    assert_eq!(fixture.router.get_waiting_count(), 100);
+    fixture.advance_time(120);
+    assert_eq!(fixture.router.get_counters().get_refusal_count(Limit::GatewayCredit), 100);
+    assert!(!fixture.router.is_overloaded());
+}
+
+#[test]
+fn test_retried_write_starts_before_waiting_first_tries() {
+    let mut fixture = create_fixture(1_000);
+    submit_writes(&mut fixture, 1, MIN_WINDOW_SIZE + 1);
+    fixture.submit_write(1, 2);
+    fixture.answer_request(1, WRITTEN);
+    fixture.advance_time(1);
+    let request = &fixture.transport.requests[MIN_WINDOW_SIZE - 1].request;
+    assert!(matches!(request, GroupRequest::Write { call, .. } if call.try_number == 2), "request={request:?}");
+}
+
+#[test]
+fn test_recovery_does_not_wait_behind_requests() {
+    let mut fixture = create_fixture(1_000);
+    fixture.router.insert_route(create_route(LEDGER_GROUP, LEDGER_GROUP, 1), &fixture.map);
+    submit_writes(&mut fixture, LEDGER_GROUP, MIN_WINDOW_SIZE + 10);
+    let attempt = AttemptId { time: Timestamp(5), node_id: NodeId(2) };
+    let keys = vec![create_key(1, 0)].into();
+    fixture.run_router(|router, context| router.recover_attempt(context, attempt, create_ledger_key(), keys));
+    assert_eq!(fixture.router.get_waiting_count(), 10);
+    assert!(matches!(fixture.transport.requests.last().unwrap().request, GroupRequest::Decide { .. }));
 }
