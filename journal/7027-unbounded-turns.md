@@ -5,7 +5,7 @@
 **Cause.** A range deletion, the copy of a buffer after a checksum, a new leader's load and `find_locked_key` each grow with a buffer or a group.
 
 **A new leader's load** now reads the tree and the intents in steps of 256 KB, one in each turn (`partition/src/loader.rs`). The group executes nothing before the last step, so all steps see one store, and
-a loader ends with its term. Requests wait as for any leader that is not ready. Test: `test_new_leader_loads_many_intents_in_several_turns`, which now counts the steps, since a leader no longer exists before the last.
+a loader ends with its term. Requests wait as for any leader that is not ready. Test: `test_new_leader_loads_many_intents_in_several_turns`, which now bounds the intents of each step, since a leader no longer exists before the last.
 
 **The copy after a snapshot,** which `check-replicas` and a replica's transfer both take, now copies one pointer for each block of up to 64 keys, and then only the blocks that are written. A snapshot that outlived
 its checkpoint also freed a whole buffer in one turn; the checkpoint worker now does that. The cost is one more pointer to follow in each access to a write buffer, which was not measured.

@@ -66,6 +66,11 @@ impl PartitionLoader {
         })
     }
 
+    /// Returns the number of intents that the steps so far have registered.
+    pub fn count_loaded_intents(&self) -> usize {
+        self.intents.count_registered_intents()
+    }
+
     /// Loads about [`PartitionConfig::chunk_size_bytes`]. Only the last step has outputs.
     pub fn run_step(mut self: Box<Self>, context: &mut LeaderContext<'_>) -> LoadProgress {
         let Self { config, tree, unread_tree_records, intents, unread_intent_log, .. } = &mut *self;

@@ -52,6 +52,10 @@ impl IntentLoader {
         self.unregistered.is_empty()
     }
 
+    pub(crate) fn count_registered_intents(&self) -> usize {
+        self.intents.iter().count()
+    }
+
     pub(crate) fn into_intents(self, context: &mut LeaderContext<'_>) -> Intents {
         Intents { clock: IntentClock::load(context, self.latest_prepare_time), ..self.intents }
     }

@@ -30,8 +30,8 @@ pub struct Cluster {
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
-    /// The steps in which all leaders have loaded their state.
-    pub load_step_count: usize,
+    /// The intents that the latest new leader had registered before each step of its load.
+    pub loaded_intent_counts: Vec<usize>,
     pub last_reply_barrier: Barrier,
     pub recoveries: Vec<AttemptId>,
     pub wounds: Vec<AttemptId>,
@@ -114,7 +114,7 @@ impl Cluster {
             counters: PartitionCounters::default(),
             queueing_delay: Duration::ZERO,
             largest_entry_bytes: 0,
-            load_step_count: 0,
+            loaded_intent_counts: Vec::new(),
             last_reply_barrier: Barrier::default(),
             recoveries: Vec::new(),
             wounds: Vec::new(),
@@ -154,8 +154,9 @@ impl Cluster {
         };
         let leader = leader.get_or_insert_with(|| {
             let mut loader = PartitionLoader::new(group_id, self.config.clone());
+            self.loaded_intent_counts.clear();
             loop {
-                self.load_step_count += 1;
+                self.loaded_intent_counts.push(loader.count_loaded_intents());
                 match loader.run_step(&mut context) {
                     LoadProgress::Loading(next_loader) => loader = next_loader,
                     LoadProgress::Ready(leader) => break *leader,

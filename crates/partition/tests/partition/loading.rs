@@ -10,12 +10,14 @@ fn test_new_leader_loads_many_intents_in_several_turns() {
         cluster.prepare_write(create_put(&create_key("player", sort_key), 0));
     }
     cluster.fail_over(ROOT);
-    cluster.load_step_count = 0;
     let loaded_count = cluster.call_leader(ROOT, |leader, context| {
         leader.get_load(context.now + std::time::Duration::from_secs(60)).in_doubt_transaction_count
     });
     assert_eq!(loaded_count, INTENT_COUNT);
-    assert!(cluster.load_step_count >= 10, "step_count={}", cluster.load_step_count);
+    let counts = [&cluster.loaded_intent_counts[..], &[INTENT_COUNT as usize]].concat();
+    assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= 2_048), "a step registers too many: counts={counts:?}");
+    let scan_step_count = counts.iter().filter(|&&count| count == 0).count();
+    assert!(scan_step_count >= 5, "the log is read in too few steps: counts={counts:?}");
 }
 
 #[test]
