@@ -39,6 +39,6 @@ replicated round. A group logs one more key a second for each written table. Aft
 `test_neither_retry_nor_copy_of_a_deletion_deletes_the_new_table`, `test_copy_of_a_first_try_does_not_apply_to_a_table_that_was_created_again`, `test_original_does_not_commit_after_its_copy_was_canceled`,
 the unit tests of `call.rs`, and the simulator, which sends dated copies to new tables.
 
-**Replaced tests.** The tests of entry 430 required that an equal number applies again, which is this bug. Their successors send the same requests, and require
+**Replaced tests.** The tests of entry 430 required that an equal number applies again, which is this bug. Their successors send the same kinds of request, with the retry before the copies. They require that the retry gets the first result, and
 that the repeated ones neither apply nor get 200: the three tests above, `test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_tries`,
 the simulator's `reused_ids` workload, and `check_repeated_ids` of `tests/promises`.

@@ -15,7 +15,7 @@ carries them first. A new leader starts with an empty cache. If chunks are missi
 **Rejected.** Dropping items beyond a budget would give the retries after a failover 500, and refusing writes would let records limit the write rate.
 
 **What remains.** An item that is updated less than once in 16 s is stored whole each time, so the records of such updates can take about 20 times the size of their items. So are the results of a group that returns over about 50 MB of
-different items in 16 s, and the items in the reasons of a canceled transaction without an attempt number. A group also keeps the route of each range that has left it until a merge replaces it, because a stale gateway needs it.
+different items in 16 s, and the items in the reasons of a canceled transaction without an attempt number. A migration copies the records and leaves them at its source until they expire, so a range that keeps moving multiplies them. A group also keeps the route of each range that has left it until a merge replaces it, because a stale gateway needs it.
 
 **Cost.** Two more passes over each such result. The records of a group that has them stay up to 16 s longer.
 

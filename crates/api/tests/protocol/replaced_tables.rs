@@ -2,7 +2,7 @@
 
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
-use coppicedb_protocol::{CallIdentity, CatalogRequest, ClientRequest};
+use coppicedb_protocol::{CallIdentity, CatalogRequest, ClientError, ClientRequest};
 use serde_json::{Value, json};
 
 fn build_puts(count: usize) -> Vec<Value> {
@@ -80,5 +80,27 @@ fn test_new_call_with_a_used_token_learns_of_its_missing_table() {
         input["TransactItems"][0]["Put"]["TableName"] = json!("absent");
         let request = encode_request("TransactWriteItems", &format_sdk_headers("id", 1), input.to_string());
         fixture.send_request(request).await.assert_error("ResourceNotFoundException", "absent");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 196")]
+fn test_write_that_is_dated_before_another_calls_refusal_needs_no_controller() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.freeze_map();
+        if let Some(map) = fixture.stale_map.borrow_mut().as_mut() {
+            map.refusal_dates = map.tables.keys().map(|&table_id| (table_id, 1)).collect();
+        }
+        fixture.advance_stale_map();
+        fixture.set_interceptor(|_, request| {
+            matches!(request, ClientRequest::Catalog(_)).then(|| ClientError::Refused("no quorum".into()))
+        });
+        let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
+        let response = fixture.send_request(encode_request("PutItem", &format_sdk_headers("id", 1), body)).await;
+        if response.status != 200 {
+            response.assert_error("ThrottlingException", "the catalog is unavailable");
+        }
+        assert_eq!(response.status, 200, "known issue 196");
     });
 }

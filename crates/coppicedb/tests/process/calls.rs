@@ -17,8 +17,10 @@ fn test_resent_request_never_applies_twice() {
     let mut increment = key.clone();
     increment["UpdateExpression"] = json!("ADD n :one");
     increment["ExpressionAttributeValues"] = json!({":one": {"N": "1"}});
+    let transaction = json!({"TransactItems": [{"Update": increment}]});
+    increment["ReturnValues"] = json!("ALL_NEW");
     let calls = [
-        ("TransactWriteItems", json!({"TransactItems": [{"Update": increment}]})),
+        ("TransactWriteItems", transaction),
         ("BatchWriteItem", json!({"RequestItems": {"items": [{"PutRequest": {"Item": key["Key"]}}]}})),
         ("UpdateItem", increment),
     ];
@@ -29,12 +31,16 @@ fn test_resent_request_never_applies_twice() {
         for (operation, body) in &calls {
             let context = format!("user_agent={user_agent}, operation={operation}");
             let call_id = fastrand::u128(..);
-            client.send_tries(operation, body, call_id, 1).unwrap();
+            let result = client.send_tries(operation, body, call_id, 1).unwrap();
             assert_ne!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} was lost");
-            // Copies of every try that the call above sent, and then a higher number.
-            for try_number in 1..=client.retried_errors.len() as u32 + 2 {
+            let retry_number = client.retried_errors.len() as u32 + 2;
+            assert_eq!(client.send_tries(operation, body, call_id, retry_number).as_ref(), Ok(&result), "{context}");
+            assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "the retry of {context} applied");
+            // Copies of every try that was sent above, and then a higher number.
+            for try_number in 1..=client.retried_errors.len() as u32 + 3 {
                 let (status, response) = client.send_try(operation, body, call_id, try_number).unwrap();
                 assert_eq!(status, expected_status, "{context}, try_number={try_number}, response={response}");
+                assert!(status != 200 || response == result, "{context}, response={response}");
             }
             assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} ran again");
         }
@@ -179,7 +185,8 @@ fn test_copy_of_a_first_try_is_not_refused_after_its_table_was_deleted() {
     client.call_operation("DeleteTable", &table).unwrap();
     wait_until("the table is gone", || client.call_operation("DescribeTable", &table).is_err());
     for (operation, body) in &requests {
-        wait_until("the copy gets 500", || client.send_try(operation, body, CALL_ID, 1).unwrap().0 == 500);
+        let (status, response) = client.send_try(operation, body, CALL_ID, 1).unwrap();
+        assert_eq!(status, 500, "operation={operation}, response={response}");
         assert_eq!(client.send_try(operation, body, CALL_ID + 1, 1).unwrap().0, 400, "operation={operation}");
     }
 }

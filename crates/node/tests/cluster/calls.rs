@@ -4,8 +4,8 @@ use crate::harness::{Cluster, TABLE_NAME, Table};
 use coppicedb_model::{Condition, TableId, Update, WriteKind, build_key};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
-    ClientResult, DISABLING_DELAY, ItemWrite, TableChange, TransactionResult, TryNumber, UNKNOWN_TRY_NUMBER,
-    WriteTransaction,
+    ClientResult, DISABLING_DELAY, ItemWrite, TableChange, TransactionResult, TryNumber, UNIQUE_ID_NONCE,
+    UNKNOWN_TRY_NUMBER, WriteTransaction,
 };
 use std::time::Duration;
 
@@ -229,7 +229,7 @@ fn test_retry_after_the_lifetime_of_its_record_applies_once() {
 
 #[test]
 fn test_unnumbered_try_reports_a_cancellation_only_after_fencing_the_other_tries() {
-    check_try_after_cancellation(UNKNOWN_TRY_NUMBER, None);
+    [None, Some(REQUEST_DATE)].into_iter().for_each(|date| check_try_after_cancellation(UNKNOWN_TRY_NUMBER, date));
 }
 
 #[test]
@@ -241,7 +241,9 @@ fn check_try_after_cancellation(try_number: TryNumber, signed_at: Option<u32>) {
     let send_try = |cluster: &mut Cluster, kind, write, try_number| {
         let mut request = create_request(cluster, kind, write, try_number);
         if let ClientRequest::Transaction(transaction) = &mut request {
-            transaction.call = CallIdentity { signed_at, ..CallIdentity::new(transaction.call.id, try_number) };
+            // Unnumbered tries keep their different nonces. After a copy, only an SDK with unique ids can retry.
+            let nonce = if try_number == UNKNOWN_TRY_NUMBER { transaction.call.nonce } else { UNIQUE_ID_NONCE };
+            transaction.call = CallIdentity { signed_at, nonce, ..transaction.call };
         }
         cluster.execute_request(0, request)
     };
