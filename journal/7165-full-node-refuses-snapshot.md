@@ -10,10 +10,10 @@ even while another large snapshot for that node waits, since the room for one gr
 **Why it is safe.** Bug 164 deleted a store that a quorum relied on. The deletion now needs all of these in the same turn:
 
 - The replica is a member, is not rejoining, and its log lacks the snapshot's position. A quorum has committed that position without it, so by log matching it has acknowledged no later committed entry.
-- The sender is the replica's present leader, which is new. So the leader itself lacks the log that could update this store, and it sends only while it has every key.
+- The sender is the replica's present leader, and the replica lacks the position after which that leader's log begins, which each chunk names. Both are new. So no entries can update this store, and a replica that lags only slightly keeps it whatever chunk arrives. A leader sends only while it has every key.
 - The loss is logged before any checkpoint can hold the deletion, so after a crash the keys are either present or known as lost. The log and the votes stay.
 
-A late, repeated or reordered chunk passes the same checks against the present state.
+The check of the leader's log came from an independent review, by reading, and has no test of its own. A late, repeated or reordered chunk passes the same checks against the present state.
 
 **Cost.** As for bug 95, a salvage finds no items of that group on this node until the snapshot is installed. That lasts as long as the snapshot does not fit.
 

@@ -161,6 +161,8 @@ pub(crate) struct StagedCopy {
 pub(crate) struct SnapshotChunk {
     pub transfer_id: u64,
     pub sequence: u64,
+    /// The position after which the sender's log begins. A receiver that has it needs no snapshot.
+    pub log_base: LogPosition,
     /// The state of the sender when it read the chunk. That of the last chunk is the snapshot's.
     pub state: CommittedState,
     /// Changes to the keys of earlier chunks.

@@ -11,7 +11,7 @@ use coppicedb_storage::CheckpointId;
 
 use super::ReplicaHost;
 use crate::context::{Address, NO_RECORD};
-use crate::identity::{CommittedState, ReplicaId};
+use crate::identity::{CommittedState, LogPosition, ReplicaId};
 use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
 use crate::records::{PARTIAL_COPIES_RECORD_KEY, PartialCopy, Record, ReplicaState};
 use crate::replica::Replica;
@@ -62,6 +62,11 @@ fn count_value_bytes(changes: &[Effect]) -> usize {
     changes.iter().map(|effect| if let Effect::Put { value, .. } = effect { value.len() } else { 0 }).sum()
 }
 
+fn has_position(replica: &Replica, position: LogPosition) -> bool {
+    let log = &replica.core.raft.raft_log;
+    log.committed >= position.index || log.match_term(position.index, position.term)
+}
+
 impl ReplicaHost {
     pub(super) fn describe_staged_copy(&self, group_id: GroupId) -> Option<StagedCopy> {
         let staged = self.staged_snapshots.get(&group_id)?;
@@ -72,6 +77,7 @@ impl ReplicaHost {
         let SnapshotChunk {
             transfer_id,
             sequence,
+            log_base,
             state,
             changes,
             entries,
@@ -96,7 +102,7 @@ impl ReplicaHost {
                 Some(SnapshotOutcome::Refused)
             } else if is_disk_full {
                 // The sender tries again, by which time there can be room.
-                self.make_room_for_snapshot(address, &state).or(Some(SnapshotOutcome::Refused))
+                self.make_room_for_snapshot(address, &state, log_base).or(Some(SnapshotOutcome::Refused))
             } else {
                 self.prepare_installation(address, &state)
             };
@@ -139,7 +145,7 @@ impl ReplicaHost {
         }
         let StagedSnapshot { chunk_count, checkpointed_indexes: [previous_index, last_index], .. } = *staged;
         if let Some(state) = is_disk_full.then(|| staged.state.clone())
-            && let Some(outcome) = self.make_room_for_snapshot(address, &state)
+            && let Some(outcome) = self.make_room_for_snapshot(address, &state, log_base)
         {
             self.discard_staged_snapshot(group_id);
             return self.send_outcome(address, transfer_id, outcome);
@@ -149,11 +155,19 @@ impl ReplicaHost {
         self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index });
     }
 
-    /// Deletes the store that the snapshot at `state` replaces, if its sender leads the replica. Returns the answer to a
-    /// snapshot that must not be installed, for example because the replica has caught up from another leader's log.
-    fn make_room_for_snapshot(&mut self, address: Address, state: &CommittedState) -> Option<SnapshotOutcome> {
+    /// Deletes the store that the snapshot at `state` replaces, if its sender leads the replica and cannot update it from
+    /// a log that begins after `log_base`. Returns the answer to a snapshot that must not be installed.
+    fn make_room_for_snapshot(
+        &mut self,
+        address: Address,
+        state: &CommittedState,
+        log_base: LogPosition,
+    ) -> Option<SnapshotOutcome> {
         let outcome = self.prepare_installation(address, state);
-        if outcome.is_none() && self.get_leader_node(address.group_id) == Some(address.remote.get_node_id()) {
+        let is_obsolete = self.replicas.get_replica(address.group_id).is_some_and(|replica| {
+            replica.get_leader_node() == Some(address.remote.get_node_id()) && !has_position(replica, log_base)
+        });
+        if outcome.is_none() && is_obsolete {
             self.free_obsolete_store(address.group_id);
         }
         outcome
@@ -223,10 +237,7 @@ impl ReplicaHost {
             && !replica.is_rejoining()
         {
             // A log that contains the position can also contain later entries that this replica has acknowledged.
-            let log = &replica.core.raft.raft_log;
-            let position = state.position;
-            let has_position = log.committed >= position.index || log.match_term(position.index, position.term);
-            return has_position.then_some(SnapshotOutcome::Installed(position.index));
+            return has_position(replica, state.position).then_some(SnapshotOutcome::Installed(state.position.index));
         }
         Some(SnapshotOutcome::Refused)
     }

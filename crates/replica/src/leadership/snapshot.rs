@@ -105,6 +105,7 @@ impl Stream {
         let chunk = SnapshotChunk {
             transfer_id,
             sequence,
+            log_base: core.get_log().get_position(core.get_log().get_base_index()),
             state,
             changes,
             entries,

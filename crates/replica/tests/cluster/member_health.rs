@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use coppicedb_model::Key;
-use coppicedb_protocol::{Column, Effect, GroupId, GroupStore};
+use coppicedb_protocol::{ClusterMap, Column, Degradation, Effect, GroupId, GroupStore, NodeId, NodeRecord};
 use coppicedb_replica::ReplicaConfig;
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, SECOND};
@@ -275,4 +275,32 @@ fn test_installed_snapshot_outlasts_a_leader_that_cannot_add_it_at_once() {
     cluster.release_messages();
     cluster.wait_for_convergence();
     assert_eq!(cluster.get_host(3).get_statistics().installed_snapshot_count, 1);
+}
+
+/// Returns whether the controller of a cluster of 43 nodes leaves a leader that has `degradation`.
+fn is_controller_handed_off(degradation: Degradation) -> bool {
+    assert_eq!(GROUP, GroupId::CONTROLLER);
+    let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
+    let leader_id = cluster.machines[0].node_id;
+    let node_ids = cluster.machines.iter().map(|machine| machine.node_id).chain((1..=40).map(NodeId));
+    let mut map =
+        ClusterMap { nodes: node_ids.map(|id| (id, NodeRecord::from_id(id))).collect(), ..Default::default() };
+    map.nodes.get_mut(&leader_id).unwrap().degradation = Some(degradation);
+    for index in 0..3 {
+        cluster.get_host(index).set_locations(map.clone().into());
+        cluster.get_host(index).set_degraded_nodes(vec![leader_id]);
+    }
+    cluster.run_for(10 * SECOND);
+    cluster.find_leader(GROUP).unwrap() != 0
+}
+
+#[test]
+fn test_controller_of_a_large_cluster_leaves_a_slow_disk() {
+    assert!(is_controller_handed_off(Degradation::Disk));
+}
+
+#[test]
+#[should_panic(expected = "known issue 28")]
+fn test_controller_of_a_large_cluster_leaves_a_slow_cpu() {
+    assert!(is_controller_handed_off(Degradation::Cpu), "known issue 28");
 }
