@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_restore_keeps_its_names_reserved_until_it_has_loaded_the_tokens` in `crates/sim/src/backup/tests/` checks the phase.
+**Test.** `test_restore_keeps_its_names_reserved_until_it_has_loaded_the_tokens` in `crates/sim/src/backup/tests/` checks the phase. `test_restore_whose_tokens_meet_full_disks_ends_within_a_minute` is expected to fail.

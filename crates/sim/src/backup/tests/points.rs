@@ -162,17 +162,26 @@ impl BackupCheck {
     async fn fill_disks_after_writes(&self) -> Result<RemoteHandle<()>> {
         // The reserve is at most an eighth of a disk.
         let table_id = self.simulation.create_table("ballast").await?;
+        self.write_ballast(table_id).await?;
+        self.put_item(1).await?;
+        Ok(self.fill_disks())
+    }
+
+    pub(super) async fn write_ballast(&self, table_id: TableId) -> Result<()> {
         for hash_key in 0..80 {
             self.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
         }
-        self.put_item(1).await?;
+        Ok(())
+    }
+
+    pub(super) fn fill_disks(&self) -> RemoteHandle<()> {
         let simulation = self.simulation.clone();
-        Ok(self.simulation.spawn_task(async move {
+        self.simulation.spawn_task(async move {
             loop {
                 set_free_bytes(&simulation, simulation.profile.storage.reserved_disk_bytes / 2);
                 simulation.sleep_for(Duration::from_millis(10)).await;
             }
-        }))
+        })
     }
 }
 

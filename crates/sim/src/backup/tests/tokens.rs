@@ -147,8 +147,8 @@ fn test_token_that_expires_during_the_first_scan_is_not_restored() {
 }
 
 impl BackupCheck {
-    /// Starts a restore of one trade, and makes the destination fail once the restore has reserved its names.
-    async fn start_restore_without_tokens(&self) -> Result<()> {
+    /// Starts a restore of one trade, and returns once it has reserved its names.
+    async fn start_restore_until_reserved(&self) -> Result<()> {
         self.send_trade(1, 1).await?;
         self.wait_until_archived().await?;
         self.make_cluster_forget_trades().await?;
@@ -158,6 +158,12 @@ impl BackupCheck {
         while !self.simulation.get_map().is_some_and(|map| map.tables.values().any(is_reserving)) {
             self.simulation.sleep_for(POLL_INTERVAL).await;
         }
+        Ok(())
+    }
+
+    /// Makes the destination fail once a restore of one trade has reserved its names.
+    async fn start_restore_without_tokens(&self) -> Result<()> {
+        self.start_restore_until_reserved().await?;
         self.start_outage();
         self.restart_cluster(|| ()).await;
         Ok(())
@@ -205,5 +211,20 @@ fn test_low_migration_rate_does_not_pace_the_scan_of_tokens() {
         }
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.wait_until_archived().await.map(drop)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue 188")]
+fn test_restore_whose_tokens_meet_full_disks_ends_within_a_minute() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.start_restore_until_reserved().await?;
+        check.write_ballast(check.simulation.create_table("ballast").await?).await?;
+        let _disk_filler = check.fill_disks();
+        check.sleep_seconds(60).await;
+        let Response::Job(job) = check.execute_request(Request::JobStatus).await? else { panic!("there is no job") };
+        ensure!(job.is_finished || job.phase.contains("full"), "the job waits for another reason: job={job:?}");
+        ensure!(job.is_finished, "known issue 188: job={job:?}");
+        Ok(())
     });
 }
