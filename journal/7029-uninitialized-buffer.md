@@ -13,3 +13,5 @@ Closing idle table files would remove the limit. The batched reads rely on Rocks
 **Cost.** One `memset` for each read that RocksDB makes. Most point reads do not go through RocksDB. Two system calls in each tick.
 
 **Tests.** `test_read_initializes_the_whole_buffer` in `crates/rocksdb/src/tables/adapter.rs`, and `crates/rocksdb/tests/descriptors.rs`, whose second test is expected to fail.
+Its first test now ticks before each write. Without that, it lowers the limit after the last check and starts a checkpoint at once, which passed 299 of 300 runs and depends on the scrubber's open files.
+A node cannot do that: its limit is set before the store opens, it checks at the start, at each tick and after each checkpoint, and only a checkpoint or a merge adds tables.

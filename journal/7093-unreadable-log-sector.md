@@ -10,4 +10,4 @@ A device that answers no read still fails the start.
 
 **Cost.** A few seconds at the start for each such segment.
 
-**Tests.** `test_unreadable_sector_of_the_log_is_damage_only_in_a_needed_frame` and `test_unreadable_end_of_the_log_is_damage_after_a_reboot` in `crates/rocksdb/tests/damage`.
+**Tests.** `test_unreadable_sectors_of_the_log_are_damage_only_in_two_blocks_of_a_needed_frame` and `test_unreadable_end_of_the_log_is_damage_after_a_reboot` in `crates/rocksdb/tests/damage`.

@@ -29,3 +29,10 @@ The test of that salvage, and the count of flipped bits under load, could damage
 - On a stopped node, every copy of a document that neither the log nor the state has. After a kill under load, with documents in several leaves and groups, the salvage must refuse twice, and name
   exactly the tables that it names without the damage, plus the documents. Idle tables in every group make the second refusal independent of where the trades are.
 - On a running node, every copy of a new document. If a leaf moves or a compaction runs meanwhile, the data is checked and the count is taken with nine further documents.
+
+What changed in those tests:
+
+- The salvage of the undamaged copy may name only the two tables of the trades, whose leaves the load can move at the moment of the kill. So the damage must add the documents, and nothing else.
+  The test has twelve idle tables instead of three, because the trades and the documents now occupy more groups.
+- Every set of nine documents must stay below the bound of repaired bytes. Only the two minimums wait for a set that is known to be live.
+- `test_flipped_bits_in_split_and_migrated_leaves_lose_nothing_under_load` is removed. The test under load has its workload and its assertions, with higher minimums.

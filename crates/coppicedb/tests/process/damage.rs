@@ -118,7 +118,7 @@ fn count_quarantines(cluster: &Cluster) -> usize {
 
 /// Writes nine documents, damages three in the table files of each node, and checks the data and the replicas. Returns
 /// the damaged ranges and the repaired bytes, or `None` if a migration or a compaction can have made a copy obsolete.
-fn damage_new_documents(cluster: &Cluster, first_id: usize) -> Option<[f64; 2]> {
+fn damage_new_documents(cluster: &Cluster, first_id: usize, max_repaired_bytes: f64) -> Option<[f64; 2]> {
     let sum_metrics =
         || ["coppice_damaged_ranges_total", "coppice_repaired_bytes_total"].map(|name| cluster.sum_metric(name));
     let (mut client, leaves, ids) = (cluster.create_client(), list_leaves(cluster), first_id..first_id + 9);
@@ -146,16 +146,19 @@ fn damage_new_documents(cluster: &Cluster, first_id: usize) -> Option<[f64; 2]> 
     cluster.assert_replicas_equal();
     assert_eq!(count_quarantines(cluster), 0);
     let sums = sum_metrics();
-    (are_copies_live && list_leaves(cluster) == leaves).then(|| [0, 1].map(|index| sums[index] - old_sums[index]))
+    let [range_count, repaired_bytes] = [0, 1].map(|index| sums[index] - old_sums[index]);
+    assert!(repaired_bytes < max_repaired_bytes, "repaired_bytes={repaired_bytes}");
+    (are_copies_live && list_leaves(cluster) == leaves).then_some([range_count, repaired_bytes])
 }
 
 /// Asserts that nine damaged documents are each found, and cost less than `max_repaired_bytes`.
 fn assert_repair_of_live_copies(cluster: &Cluster, max_repaired_bytes: f64) {
     let mut first_ids = (FIRST_EXTRA_ID..).step_by(9).take(20);
-    let [range_count, repaired_bytes] = first_ids.find_map(|first_id| damage_new_documents(cluster, first_id)).unwrap();
+    let [range_count, repaired_bytes] =
+        first_ids.find_map(|first_id| damage_new_documents(cluster, first_id, max_repaired_bytes)).unwrap();
     assert!(range_count >= 9.0, "range_count={range_count}");
     // The nine documents have 540 KB. The three stores hold 120 MB.
-    assert!((540e3..max_repaired_bytes).contains(&repaired_bytes), "repaired_bytes={repaired_bytes}");
+    assert!(repaired_bytes >= 540e3, "repaired_bytes={repaired_bytes}");
 }
 
 #[test]

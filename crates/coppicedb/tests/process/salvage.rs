@@ -127,8 +127,9 @@ fn test_salvage_of_one_damaged_node_after_a_kill_under_load_needs_both_flags_and
 
     let new_cluster = Cluster::start_default();
     let command = format!("salvage --endpoint {} --data-dir", new_cluster.nodes[0].api_url);
-    // One node also lacks a range whose migration has just ended.
+    // One node also lacks a range whose migration has just ended. Only the trades have the load that moves one.
     let mut expected_tables = list_incomplete_tables(sandbox, &format!("{command} intact"));
+    assert!(expected_tables.iter().all(|name| table_names.contains(&name.as_str())), "tables={expected_tables:?}");
     expected_tables.insert("documents".into());
     assert_eq!(list_incomplete_tables(sandbox, &format!("{command} node-0")), expected_tables);
     let command = format!("{command} node-0 --allow-missing-ranges");
