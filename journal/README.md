@@ -220,6 +220,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [501](501-faults-on-separate-machines-fifth-version.md) Faults on separate machines, for the fifth version
 - [650](650-the-remaining-promises.md) The promises that had no independent check
 - [680](680-promises-after-the-fixes.md) The promises after the fixes of the worst bugs
+- [681](681-promises-after-the-second-fixes.md) The promises before and after the second group of fixes
 - [651](651-faults-and-review-of-the-last-changes.md) Faults on separate machines, and a review of the last changes
 
 ## Reviews
@@ -254,6 +255,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [13](7013-restore-drops-tokens.md) A restore dropped the transaction tokens
 - [13](7013-salvage-halves-trades.md) Salvage halved trades that it did not list, and dropped tokens
 - [14](7014-fast-clocks-expire-live-items.md) Time to live deleted live items when most clocks stepped ahead
+- [15](7015-unexplained-failure-of-the-promise-test.md) `tests/promises` failed once for an unknown reason
 - [16](7016-concurrent-inits-never-succeed.md) Concurrent `init`s that retry never succeed
 - [17](7017-reboot-waits-for-down-peer.md) A reboot while a peer is down waits for an operator
 - [18](7018-dials-to-the-controller.md) An election of the controller made all nodes dial its new leader
@@ -272,14 +274,17 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [31](7031-large-uploads-and-endless-waits.md) Large batches from many connections made almost no progress, and the load test could wait for ever
 - [32](7032-equal-nodes-degraded.md) Equal machines are reported as degraded
 - [33](7033-health-of-minority-node.md) `/health` is 200 on a node that serves few groups
-- [34](7034-intent-age-omits-outage.md) An intent's age omits the time in which its group was down
+- [34](7034-intent-age-omits-outage.md) An intent's age omitted the time in which its group was down
 - [35](7035-contradictions.md) The documents contradicted each other in 13 places
 - [36](7036-rotation-makes-admin-key.md) The manual's key rotation made an admin key
 - [37](7037-replayed-write.md) A captured write can be replayed over plain HTTP
 - [38](7038-secrets-on-nodes.md) A gateway holds the cluster key, and the S3 secret is stored unencrypted
 - [39](7039-restore-checks-accept-gaps.md) The restore checks accepted any gap
+- [40](7040-simulator-exemptions.md) The simulator exempted three bugs, and missed two
 - [41](7041-gaps-of-the-promise-test.md) The test of the promises left out several kinds of fault
 - [42](7042-loosened-tests.md) Six tests were loosened after a failure
+- [43](7043-killed-restore-and-retention.md) A killed restore and the retention period had no test
+- [43](7043-missing-tests.md) Six behaviours had no test
 - [44](7044-stale-read-from-deposed-leader.md) A deposed leader answered a read with the value from before an acknowledged transaction
 - [45](7045-scrubber-erases-intact-block.md) One wrong read made the scrubber erase an intact block
 - [46](7046-removal-recreates-item.md) An update that only removes created a missing item
@@ -370,12 +375,13 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [131](7131-two-zones.md) With two zones, the loss of one stops groups
 - [132](7132-no-common-peer.md) Two nodes without a common peer stay cut off
 - [133](7133-half-closed-connection.md) A request whose client closed its sending half got no answer
+- [134](7134-slow-recovery-after-a-partition.md) Groups needed 8 s after a partition had healed
 - [135](7135-old-cli-sends-no-id.md) The manual promised P8 for releases that send no invocation id
 - [136](7136-nginx-uses-dead-machine.md) Nginx kept sending calls to a dead machine
 - [137](7137-table-change-loses-outage.md) A table change made a new key lose the outage
 - [138](7138-restore-reads-ahead-catalogs.md) A restore held 64 catalogs in memory
 - [139](7139-paced-snapshot-without-quorum.md) A snapshot kept its pauses while its group had no quorum
-- [140](7140-job-tasks-exceed-memory.md) The tasks of a job are outside the memory budget
+- [140](7140-job-tasks-exceed-memory.md) The tasks of a job were outside the memory budget
 - [141](7141-unmarked-tail-frame.md) A kill after an idle checkpoint made a current disk rejoin
 - [142](7142-copy-of-canceled-transaction-applies.md) The copy of a canceled transaction applied afterwards
 - [143](7143-retry-gets-token-mismatch.md) The retry of an applied transaction got a token mismatch
@@ -397,12 +403,44 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [159](7159-fast-clock-expires-restored-tokens.md) A node that started with a fast clock made a restore drop every token
 - [160](7160-deleted-table-after-upgrade.md) After the upgrade, the last seconds of a deleted table were not restorable
 - [161](7161-suspended-coordinator-names-old-second.md) After a suspension of the coordinator, a restore gave a later second's state
-- [162](7162-stored-samples-stay-in-memory.md) A healthy backup kept up to 3,600 copies of the table list
-- [163](7163-slow-clock-backdates-loaded-table.md) A slow clock reported an imported table as restorable too early
+- [162](7162-stored-samples-stay-in-memory.md) A backup kept thousands of copies of the table list
+- [163](7163-slow-clock-backdates-loaded-table.md) A slow clock reported a table as restorable too early
 - [164](7164-late-chunk-deletes-current-store.md) A deposed leader's late chunk deleted a current store
 - [165](7165-full-node-refuses-snapshot.md) A node that returns with a full disk never gets its snapshot
-- [166](7166-copy-never-completes.md) A leaf under very large transactions does not move
+- [166](7166-copy-never-completes.md) A leaf under very large transactions did not move
 - [167](7167-load-waits-for-rounds.md) A restore beside a running backup advanced only once in each round
 - [168](7168-write-sent-after-disconnection.md) A write was sent although its connection was known to be closed
 - [169](7169-short-group-blocks-replacements.md) A group that waits for its third replica moves no other
 - [170](7170-crash-and-damaged-metadata.md) A crash during a checkpoint and one damaged block cost a whole store
+- [171](7171-halved-reserve.md) Free space did not restore the reserve that a start had halved
+- [172](7172-salvage-of-long-numbers.md) One item with many long numbers failed a whole salvage
+- [173](7173-salvage-changed-its-source.md) A salvage changed the directories that it read
+- [174](7174-killed-start-lost-manifest-copy.md) A start that was killed while it tried a truncated MANIFEST lost the intact copy
+- [180](7180-scan-restarts-with-coordinator.md) A base scan started again with each coordinator
+- [181](7181-base-without-point-is-silent.md) The status showed no problem for a base without a point
+- [182](7182-job-keeps-disks-full.md) A restore that did not fit the disks blocked every write
+- [183](7183-paused-seconds-restore-copy.md) The paused seconds of an original restored its copy's data
+- [184](7184-slow-link-times-out.md) Over a slow link to S3, no backup or restore ever ended
+- [185](7185-job-leaves-its-lease.md) An outage at the end of a restore left its lease and temporary objects
+- [186](7186-upgrade-leaves-tokens-out.md) After the upgrade, a restore lacked the earlier tokens without a warning
+- [187](7187-copy-hides-original-seconds.md) A copy that took over hid the original's seconds, or took a live backup
+- [188](7188-token-load-hides-its-error.md) A restore hid why it could not load its tokens
+- [189](7189-continued-export-duplicates-items.md) A continued export left items twice in its directory
+- [190](7190-disabled-time-to-live-still-deletes.md) DescribeTimeToLive showed DISABLED while items could still be deleted
+- [191](7191-discarded-input-renews-a-deadline.md) Bytes that are no request gave a waiting write a new deadline
+- [192](7192-revoked-key-delays-new-connections.md) Clients with a revoked key delayed valid new connections
+- [193](7193-read-refused-for-its-own-items.md) A valid TransactGetItems was refused for the memory of its own items
+- [194](7194-legacy-translation-takes-memory.md) The translation of one legacy request took 200 MB
+- [195](7195-batch-to-recreated-table-always-fails.md) A batch to a table that was created again always got 500 in a large cluster
+- [196](7196-write-needs-the-controller-after-a-refusal.md) A write needs the controller if a later-dated one found its table missing
+- [200](7200-awaited-node-is-in-no-map.md) `remove-node` refuses the node that every group waits for
+- [201](7201-hung-disk-keeps-its-replicas.md) The replicas on a disk that hangs or is very slow are never replaced
+- [202](7202-outdated-map-removes-a-voter.md) A leader with an outdated map removes the third replica
+- [203](7203-installed-snapshot-destroys-itself.md) A new replica destroys itself unless it is added within a second
+- [204](7204-full-runtime-directory.md) A full `/dev/shm` keeps a node from starting
+- [210](7210-prepared-updates-exceed-memory.md) Small transactional updates of large items took a node to ten times its memory
+- [211](7211-uncut-leaf-stops-size-splits.md) One leaf that could not be cut stopped the size splits of its group
+- [220](7220-large-filter-blocks-a-node.md) A filter with a large value blocked a node
+- [221](7221-two-formats-with-one-version.md) Two formats had one version
+- [222](7222-admin-request-misses-new-table.md) An admin request said that a new table does not exist
+- [223](7223-repeated-token-refused-in-an-outage.md) The repeat of a committed token is refused while one of its items has no quorum
