@@ -69,7 +69,7 @@ fn test_discarded_input_gives_no_new_deadline_to_a_write_that_waited_through_a_p
         let server = fixture.0.clone();
         tokio::task::spawn_local(async move { server.monitor_pauses().await });
         sleep(Duration::from_secs(8)).await;
-        for (pause_seconds, expected_status) in [(0, 200), (8, 400), (2, 200), (2, 200), (2, 200)] {
+        for (pause_seconds, expected_status) in [(0, 200), (8, 400), (0, 200), (2, 200), (2, 200), (2, 200)] {
             tokio::time::advance(Duration::from_secs(pause_seconds)).await;
             let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
             connection.send_bytes([encode_put(), b"\r\n".to_vec()].concat()).await;

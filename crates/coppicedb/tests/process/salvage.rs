@@ -111,6 +111,28 @@ fn list_incomplete_tables(sandbox: &Sandbox, command: &str) -> BTreeSet<String> 
 }
 
 #[test]
+fn test_salvage_of_one_damaged_idle_node_names_only_the_damaged_table() {
+    let mut cluster = Cluster::start_in(Sandbox::new(), "--split-size 1GB --split-write-rate 1000000");
+    cluster.wait_until_healthy();
+    for name in ["sellers", "buyers"] {
+        cluster.create_client().create_table(name);
+        cluster.create_client().call_operation("PutItem", &json!({"TableName": name, "Item": build_key(1)})).unwrap();
+    }
+    put_documents(cluster.create_client());
+    cluster.assert_replicas_equal();
+    for signal in [Signal::STOP, Signal::KILL] {
+        (0..3).for_each(|index| cluster.signal_node(index, signal));
+    }
+    cluster.stop_supervisor();
+    let sandbox = &cluster.sandbox;
+    damage_checkpointed_document(&sandbox.get_path("node-0"), &sandbox.get_path("intact"));
+
+    let new_cluster = Cluster::start_default();
+    let command = format!("salvage --data-dir node-0 --endpoint {}", new_cluster.nodes[0].api_url);
+    sandbox.expect_failure(&command, r#"lack key ranges of tables=["documents"]"#);
+}
+
+#[test]
 fn test_salvage_of_one_damaged_node_after_a_kill_under_load_needs_both_flags_and_names_each_half_trade() {
     let mut cluster = Cluster::start_in(Sandbox::new(), "--split-write-rate 1000000");
     cluster.wait_until_healthy();
