@@ -444,3 +444,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [221](7221-two-formats-with-one-version.md) Two formats had one version
 - [222](7222-admin-request-misses-new-table.md) An admin request said that a new table does not exist
 - [223](7223-repeated-token-refused-in-an-outage.md) The repeat of a committed token is refused while one of its items has no quorum
+- [224](7224-split-for-a-move-comes-late.md) A growing range made its nodes hot again and again

@@ -28,6 +28,9 @@ const URGENT_FRACTION: f64 = 0.25;
 /// The load of the parts into which a source splits a leaf that is too large for an urgent move, as a fraction of the
 /// write limit. See `journal/310-leaves-too-large-to-move.md`.
 const PART_FRACTION: f64 = 0.25;
+/// Beside busy nodes, one that leads more than this fraction of the write limit may be asked for such a split. The rest
+/// of the limit is for the growth of its load until the parts have moved.
+const SPLIT_REQUEST_FRACTION: f64 = 0.75;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations. It can be offered many
 /// times the load that it serves and reports. See `journal/640-spreading-a-viral-range.md`.
 const MAX_DESTINATION_COUNT: usize = 32;
@@ -367,12 +370,15 @@ impl<'a> Round<'a> {
     }
 
     /// Returns the load of the parts of the group's busiest leaf, if a split is worth asking for. It is not on a node
-    /// that leads less than one leaf may have, and a leaf that stays above its limits cannot split.
+    /// that leads less than one leaf may have, by a margin of the other nodes' load, and a leaf that stays above its
+    /// limits cannot split.
     fn estimate_part_load(&self, group: usize) -> Option<f64> {
         let Group { members, summary, .. } = &self.groups[group];
         let write_limit = f64::from(self.limits.write_rate);
         let read_limit = f64::from(self.limits.read_rate);
-        let is_useful = self.nodes[members[0]].led_load > write_limit
+        let led_load = self.nodes[members[0]].led_load;
+        let other_nodes_load = (self.mean_led_load - led_load / self.nodes.len() as f64).max(0.0);
+        let is_useful = led_load > (write_limit - other_nodes_load).max(SPLIT_REQUEST_FRACTION * write_limit)
             && (self.light_load..=compute_load(write_limit, read_limit)).contains(&summary.max_leaf_load);
         is_useful.then_some(PART_FRACTION * write_limit)
     }

@@ -360,6 +360,21 @@ fn test_trivial_or_indivisible_load_does_not_move() {
 }
 
 #[test]
+fn test_leaf_near_its_limit_is_split_for_a_move_beside_busy_nodes() {
+    check_models(&[100], 1, |model, case| {
+        let node_id = model.map.groups[&GroupId(1)].members[0];
+        let other_groups = model.list_data_groups().filter(|group| group.members[0] != node_id);
+        let group_ids: Vec<_> = other_groups.map(|group| group.id).collect();
+        let leaf = Leaf::new(12_000.0 / group_ids.len() as f64, 1 << 20);
+        model.leaves.extend(group_ids.into_iter().map(|group_id| (group_id, vec![leaf])));
+        model.leaves.insert(GroupId(1), vec![Leaf::new(440.0, 1 << 20)]);
+        model.run_for(Duration::from_secs(5));
+        let max_rate = model.leaves.values().flatten().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
+        assert!(max_rate < 440.0, "{case}: max_rate={max_rate}");
+    });
+}
+
+#[test]
 fn test_hot_items_do_not_keep_small_leaves_on_their_node() {
     check_models(&[5], 1, |model, case| {
         fill_groups(model, Leaf::new(15.0, 1 << 20), 8);
