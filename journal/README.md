@@ -445,3 +445,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [222](7222-admin-request-misses-new-table.md) An admin request said that a new table does not exist
 - [223](7223-repeated-token-refused-in-an-outage.md) The repeat of a committed token is refused while one of its items has no quorum
 - [224](7224-split-for-a-move-comes-late.md) A growing range made its nodes hot again and again
+- [225](7225-second-lookup-gets-a-new-deadline.md) A write's second lookup of its table gets a new deadline

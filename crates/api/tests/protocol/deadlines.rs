@@ -190,3 +190,21 @@ fn test_disabled_time_to_live_is_reported_after_its_last_deletion() {
         assert!(started_at.elapsed() >= coppicedb_protocol::DISABLING_DELAY);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue 225")]
+fn test_second_lookup_of_a_table_gets_no_new_deadline() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let send_transaction = async |sort_key| {
+            let put = json!({ "Put": { "TableName": TABLE, "Item": build_key("a", sort_key) } });
+            let body = json!({ "ClientRequestToken": "token", "TransactItems": [put] }).to_string();
+            fixture.send_request(encode_request("TransactWriteItems", "", body)).await.status
+        };
+        assert_eq!(send_transaction(1).await, 200);
+        fixture.latency.set(Duration::from_secs(4));
+        let started_at = Instant::now();
+        assert_eq!(send_transaction(2).await, 400);
+        assert!(started_at.elapsed() <= REQUEST_TIMEOUT, "known issue 225: duration={:?}", started_at.elapsed());
+    });
+}
