@@ -113,6 +113,19 @@ fn test_lost_try_without_deadline_is_not_unknown() {
 }
 
 #[test]
+fn test_unknown_outcome_at_a_table_deletion_does_not_claim_a_passed_deadline() {
+    let mut fixture = Fixture::new();
+    fixture.submit_write(1, 1);
+    fixture.answer_request(1, Err(GroupError::Unknown));
+    fixture.map.tables.remove(&TABLE_ID);
+    fixture.router.apply_map(&fixture.map, fixture.now);
+    let (result, elapsed) = fixture.fail_until_response(&GroupError::TableDropped);
+    assert!(matches!(result, Err(ClientError::Unknown(_))) && elapsed < TIMEOUT, "result={result:?} after {elapsed:?}");
+    let description = format!("{result:?}");
+    assert!(description.contains("deletion") && !description.contains("deadline passed"), "result={description}");
+}
+
+#[test]
 fn test_deleted_table_is_purged() {
     let mut fixture = Fixture::new();
     fixture.map.tables.remove(&TABLE_ID);
