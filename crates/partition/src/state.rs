@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 const HIGH_WATER_MARGIN_NS: u64 = 50_000_000;
 /// The margin of a record that states none, as those of data directories before version 7.
 const DEFAULT_MARGIN_NS: u64 = 1_000_000_000;
+/// [`GroupState::save_elapsed_time`] leaves at most one part in this many of a term unsaved, or the minimum interval.
+const UNSAVED_TERM_DIVISOR: u64 = 8;
+const MIN_SAVE_INTERVAL_MS: u64 = 1_000;
 
 #[derive(Default, Serialize, Deserialize)]
 struct StateRecord {
@@ -56,6 +59,15 @@ impl GroupState {
     pub(crate) fn save(&mut self, store: &mut dyn GroupStore, now: MonotonicTime) {
         self.record.elapsed_ms = self.get_elapsed_ms(now);
         RecordKind::GroupState.put_record(store, &[], &(&self.record, self.record.margin_ns));
+    }
+
+    /// Bounds the elapsed time that the end of this term discards, with ever fewer entries as the term lasts.
+    pub(crate) fn save_elapsed_time(&mut self, store: &mut dyn GroupStore, now: MonotonicTime) {
+        let elapsed_ms = self.get_elapsed_ms(now);
+        let interval_ms = ((elapsed_ms - self.elapsed_ms_at_load) / UNSAVED_TERM_DIVISOR).max(MIN_SAVE_INTERVAL_MS);
+        if elapsed_ms >= self.record.elapsed_ms + interval_ms {
+            self.save(store, now);
+        }
     }
 
     /// Returns the monotonic time that the group's leaders have counted. Records expire by it.

@@ -25,6 +25,10 @@ impl RetainedRecords {
                 state.raise_attempt_floor(context, floor);
             }
         }
+        // Clients may reuse a token after its lifetime. The other records have no upper limit of their age.
+        if self.tokens.index.count_records() > 0 {
+            state.save_elapsed_time(context.store, context.now);
+        }
     }
 
     pub(crate) fn get_next_index_step(&self) -> Option<MonotonicTime> {

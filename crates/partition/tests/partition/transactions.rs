@@ -201,20 +201,45 @@ fn test_token_lasts_ten_minutes_across_migration_and_then_reports_expiry() {
     assert!(matches!(prepare_token(&mut cluster, reuse, 2, 1), Some(Vote::Yes(_))));
 }
 
-#[test]
-#[should_panic(expected = "known issue 284")]
-fn test_token_expires_although_its_group_changes_its_leader_often() {
+fn create_cluster_with_token() -> Cluster {
     let mut cluster = Cluster::new();
-    let ledger_key = create_ledger_key("token");
     let attempt = cluster.issue_attempt_id();
     prepare_token(&mut cluster, attempt, 1, 1);
-    cluster.commit_key(attempt, &ledger_key);
-    for _ in 0..60 {
-        cluster.advance_time(Duration::from_secs(20));
-        cluster.fail_over(cluster.find_owner(&ledger_key));
+    cluster.commit_key(attempt, &create_ledger_key("token"));
+    cluster
+}
+
+fn reuse_token(cluster: &mut Cluster) -> Option<Vote> {
+    let attempt = cluster.issue_attempt_id();
+    prepare_token(cluster, attempt, 2, 1)
+}
+
+#[test]
+fn test_token_expires_although_its_group_changes_its_leader_often() {
+    for term_seconds in [5, 20, 50, 120] {
+        let mut cluster = create_cluster_with_token();
+        for second in 1..=780 {
+            cluster.advance_time(Duration::from_secs(1));
+            if second % term_seconds == 0 {
+                cluster.fail_over(cluster.find_owner(&create_ledger_key("token")));
+            }
+            if second == 599 {
+                assert_eq!(reuse_token(&mut cluster), Some(Vote::TokenMismatch), "term_seconds={term_seconds}");
+            }
+        }
+        let vote = reuse_token(&mut cluster);
+        assert!(matches!(vote, Some(Vote::Yes(_))), "term_seconds={term_seconds} vote={vote:?}");
     }
-    let reuse = cluster.issue_attempt_id();
-    let vote = prepare_token(&mut cluster, reuse, 2, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue 284")]
+fn test_token_expires_while_its_group_has_no_leader() {
+    let mut cluster = create_cluster_with_token();
+    cluster.fail_over(cluster.find_owner(&create_ledger_key("token")));
+    cluster.now = cluster.now + 2 * TOKEN_LIFETIME;
+    cluster.advance_time(Duration::from_secs(70));
+    let vote = reuse_token(&mut cluster);
     assert_ne!(vote, Some(Vote::TokenMismatch), "known issue 284: the token still exists after 20 minutes");
     assert!(matches!(vote, Some(Vote::Yes(_))), "vote={vote:?}");
 }
