@@ -67,7 +67,7 @@ Reading found no safety fault.
 | The other times in `flow.rs` | They follow the target, the pause and the wait of 1 s | Yes. The standing backlog is now 50% of the wait, and was 45%. |
 | `test_failed_probe_decides_nothing` | 16 s instead of 6 | Yes: 1 s past the step's timeout. Two such timeouts now take all 30 s of P6. |
 | Two tests of slowness | Timers are late by 25 and 15 ms, instead of 12 and 7 | Relative to the threshold, which rose from 8 to 18 ms, yes |
-| `test_read_lock_delays_writer_until_validation_or_timeout` | 260 ms instead of 60 | Yes: 10 ms past the lock's timeout. It reads that constant, so it no longer bounds it. |
+| `test_read_lock_delays_writer_until_validation_or_timeout` | 260 ms instead of 60 | Yes: 10 ms past the lock's timeout. |
 | `--memory` in `tests/promises/nodes.py` | 256MB and 368MB instead of 128MB and 256MB | Yes. The buffers stay at 80 and 160 MB. |
 
 ## Limits
