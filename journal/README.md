@@ -473,6 +473,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [252](7252-pages-of-tiny-items-exceed-memory.md) Concurrent pages of tiny items took a node beyond its memory
 - [253](7253-export-to-an-unwritable-destination.md) An export to a regular file showed no error while it retried
 - [257](7257-unknown-outcome-blames-the-deadline.md) A write that raced DeleteTable reported a passed deadline
+- [258](7258-interrupted-upgrade-discards-store.md) An upgrade that was interrupted, reverted and repeated discarded the store
 - [260](7260-dead-group-stops-time-to-live.md) A group without a quorum stopped time to live for other groups' items
 - [261](7261-token-check-locks-the-token.md) A gateway that failed in a token check left the token locked
 - [262](7262-simulator-reads-withdrawn-write-early.md) The simulator judged a withdrawn write before its deadline

@@ -50,12 +50,25 @@ pub(crate) fn remove_obsolete_manifest_copies(directory: &Path) -> io::Result<()
     Ok(())
 }
 
+/// Returns the number in the `name` of a manifest or of its copy.
+fn parse_manifest_number(name: &str) -> Option<u64> {
+    name.trim_end_matches(COPY_SUFFIX).strip_prefix(MANIFEST_PREFIX)?.parse().ok()
+}
+
+/// Returns whether the newest manifest has records and no copy. This release creates the copy before the first record.
+fn is_last_opened_by_earlier_release(directory: &Path) -> io::Result<bool> {
+    let names = list_names(directory, MANIFEST_PREFIX)?;
+    let manifests = names.iter().filter_map(|name| Some((parse_manifest_number(name)?, name)));
+    match manifests.max() {
+        Some((_, name)) if !name.ends_with(COPY_SUFFIX) => Ok(fs::metadata(directory.join(name))?.len() > 0),
+        _ => Ok(false),
+    }
+}
+
 /// Selects the newest manifest if the store has table files, and repeated reads show that `CURRENT` selects none.
 pub(super) fn repair_current_file(directory: &Path) -> io::Result<()> {
     let names = list_names(directory, "")?;
-    let parse_number = |name: &str| name.strip_prefix(MANIFEST_PREFIX)?.parse::<u64>().ok();
-    let numbers: BTreeSet<_> =
-        names.iter().filter_map(|name| parse_number(name.trim_end_matches(COPY_SUFFIX))).collect();
+    let numbers: BTreeSet<_> = names.iter().filter_map(|name| parse_manifest_number(name)).collect();
     let Some(last_number) = numbers.last().filter(|_| names.iter().any(|name| name.ends_with(TABLE_SUFFIX))) else {
         return Ok(());
     };
@@ -83,7 +96,8 @@ pub(super) fn repair_current_file(directory: &Path) -> io::Result<()> {
 /// Second names of the manifests and of the file that selects one, during an attempt to open the store.
 ///
 /// Invariant: the second name of `CURRENT` is durably created last and removed first. While it exists, no attempt has
-/// succeeded since the save, and so no table file was deleted or added by a checkpoint.
+/// succeeded since the save, and so no table file was deleted or added by a checkpoint, unless an earlier release has
+/// opened the store.
 pub(super) struct SavedManifest {
     directory: PathBuf,
     manifest_names: Vec<String>,
@@ -104,7 +118,9 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
 
 /// Undoes an attempt whose files are still saved, also one of a process that was killed. The store must be closed.
 pub(super) fn restore_saved_files(directory: &Path) -> io::Result<()> {
-    if get_saved_path(directory, CURRENT_FILE_NAME).symlink_metadata().is_ok() {
+    if get_saved_path(directory, CURRENT_FILE_NAME).symlink_metadata().is_ok()
+        && !is_last_opened_by_earlier_release(directory)?
+    {
         let saved_names = list_names(directory, &format!("{SAVED_PREFIX}{MANIFEST_PREFIX}"))?;
         for name in saved_names.iter().map(|name| &name[SAVED_PREFIX.len()..]).chain([CURRENT_FILE_NAME]) {
             fs::rename(get_saved_path(directory, name), directory.join(name))?;

@@ -77,6 +77,25 @@ fn test_start_that_is_killed_while_it_tries_a_truncated_manifest_keeps_the_copy(
 }
 
 #[test]
+fn test_killed_start_is_not_undone_after_an_earlier_release_has_used_the_store() {
+    let mut fixture = Fixture::new();
+    let paths = [fixture.list_files("MANIFEST").remove(0), fixture.list_files("CURRENT").remove(0)];
+    let saved_files = paths.map(|path| {
+        let saved_name = format!("saved-{}", path.file_name().unwrap().display());
+        (path.with_file_name(saved_name), fs::read(path).unwrap())
+    });
+    let mut opened = fixture.open_storage().unwrap();
+    fixture.put_value(&mut opened, crate::SPACES[0], 1, b"written after the killed start".to_vec());
+    complete_checkpoint(&mut opened);
+    drop(opened);
+    // An earlier release writes no copy, and ignores the saved files.
+    fixture.list_files(".copy").into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    saved_files.into_iter().for_each(|(path, contents)| fs::write(path, contents).unwrap());
+    assert_opens_whole(&fixture);
+    assert!(fixture.list_files("saved-").is_empty());
+}
+
+#[test]
 fn test_outdated_copy_of_a_destroyed_manifest_is_refused() {
     let fixture = Fixture::new();
     let mut opened = fixture.open_storage().unwrap();
