@@ -138,22 +138,28 @@ pub(crate) struct Manifest {
 
 /// The first fields of a [`Manifest`]. The others can be as large as the catalog.
 #[derive(Deserialize)]
-struct ChainLink {
+pub(crate) struct ChainLink {
     number: u64,
     previous_name: Option<String>,
-    positions: BTreeMap<GroupId, LogPosition>,
-    segments: Vec<Block>,
+    pub positions: BTreeMap<GroupId, LogPosition>,
+    pub segments: Vec<Block>,
     base: Option<Base>,
     _log_bytes: u64,
     /// Those of the header included.
-    points: Vec<Point>,
+    pub points: Vec<Point>,
+    /// See [`Header::ordered_seconds`].
+    #[serde(skip)]
+    pub ordered_timestamps: Vec<Timestamp>,
 }
 
 impl ChainLink {
     async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
         let (header, content) = read_content(archive, name).await?;
         let mut link: Self = take_stored(&mut &*content);
-        link.points.splice(..0, header.unwrap_or_default().unrestorable_points);
+        let header = header.unwrap_or_default();
+        let ordered_points = link.points.iter().filter(|point| header.ordered_seconds.contains(&point.unix_seconds));
+        link.ordered_timestamps = ordered_points.map(|point| point.timestamp).collect();
+        link.points.splice(..0, header.unrestorable_points);
         Ok(link)
     }
 }
@@ -233,19 +239,20 @@ impl Manifest {
 }
 
 /// Returns the base of the manifest `name`, which has a point, and the segments from the start of that base on.
-/// `find_min_sequence` gets the points of each manifest, the latest manifest first. The segments of manifests that end
+/// `find_min_sequence` gets each manifest, the latest first. The segments of manifests that end
 /// before its result can be left out.
 pub(crate) async fn read_manifest_chain(
     host: &impl Host,
     archive: &impl Archive,
     name: &str,
-    mut find_min_sequence: impl FnMut(&[Point]) -> Timestamp,
+    mut find_min_sequence: impl FnMut(&ChainLink) -> Timestamp,
 ) -> Result<(Base, Vec<Block>)> {
     let mut manifest = ChainLink::read_object(archive, name).await?;
     let base = manifest.base.take().expect("a manifest with a point has a base");
-    let mut segments = std::mem::take(&mut manifest.segments);
+    let mut segments = Vec::new();
     let mut take_previous_name = |manifest: &mut ChainLink| {
-        let min_sequence = find_min_sequence(&manifest.points);
+        let min_sequence = find_min_sequence(manifest);
+        segments.append(&mut manifest.segments);
         let needs_previous = manifest.number > base.first_manifest_number
             && manifest.positions.values().any(|position| position.sequence >= min_sequence);
         manifest.previous_name.take().filter(|_| needs_previous)
@@ -267,7 +274,6 @@ pub(crate) async fn read_manifest_chain(
         while let Some(name) = next_name.take_if(|name| name.starts_with(&directory)) {
             let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
             manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;
-            segments.append(&mut manifest.segments);
             next_name = take_previous_name(&mut manifest);
         }
     }

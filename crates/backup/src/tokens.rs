@@ -4,13 +4,16 @@
 //! A token is a change record with the commit timestamp of its transaction, so a point has both or neither. Each renewal
 //! is another such record. The tokens from before a base are in further segments of the manifest that adopts it. A
 //! record's sequence is the hybrid time from which its remaining lifetime counts.
+//!
+//! Invariant: a token's age counts from a point that follows its record in real time. During a partition, a group's clock
+//! can be behind the points, so only an exchange of clocks shows that.
 
 use crate::backup_state::Backup;
 use crate::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
 use crate::cluster::{call_archive, create_response_error, list_data_groups, read_timestamp};
 use crate::job::Progress;
 use crate::loading::send_load;
-use crate::manifest::{Manifest, ObjectNames, Point, read_manifest_chain};
+use crate::manifest::{ChainLink, Manifest, ObjectNames, Point, read_manifest_chain};
 use crate::replay::ArchivedPoint;
 use crate::task::{Task, run_task};
 use crate::{Archive, BackupError, Host, Result};
@@ -21,7 +24,7 @@ use coppicedb_protocol::{
 };
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 /// In bytes per second. A group's tokens are one task, which a new coordinator repeats, and their amount is bounded.
 const MIN_SCAN_RATE: u64 = 1 << 20;
@@ -29,6 +32,8 @@ const MIN_SCAN_RATE: u64 = 1 << 20;
 const MAX_RESERVE_TOKEN_COUNT: usize = 20_000;
 /// The time between the points of consecutive seconds.
 const POINT_INTERVAL: Duration = Duration::from_secs(1);
+/// The kind in the names of the segments that a scan writes.
+const SCANNED_SEGMENT_KIND: &str = "tokens";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ScanTokensTask {
@@ -46,8 +51,9 @@ impl ScanTokensTask {
         let mut segments = Vec::new();
         let mut content = Vec::new();
         let mut sequence = Some(0);
+        // The task has just brought the coordinator's clock. A token that is renewed later has a record in the log.
+        let read_at = read_timestamp(host).await?;
         while let Some(first_sequence) = sequence {
-            let read_at = read_timestamp(host).await?;
             let request = ArchiveRequest::ReadTokens { epoch, first_sequence };
             let Some(ArchiveResponse::Tokens { tokens, next_sequence }) =
                 call_archive(host, Some(group_id), request).await?
@@ -59,7 +65,7 @@ impl ScanTokensTask {
             tokens.iter().for_each(|token| encode_into(&token.to_record(read_at), &mut content));
             host.sleep(Duration::from_secs_f64((content.len() - offset) as f64 / bytes_per_second)).await;
             if content.len() >= host.get_config().object_bytes || (sequence.is_none() && !content.is_empty()) {
-                let name = names.generate_data_name(host, "tokens");
+                let name = names.generate_data_name(host, SCANNED_SEGMENT_KIND);
                 segments.push(Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?);
             }
         }
@@ -94,7 +100,7 @@ pub(crate) fn decode_tokens(encoded_tokens: &str) -> Result<Vec<ArchivedToken>> 
 }
 
 /// Stores `tokens` in the cluster, each with the lifetime that it had left at the hybrid time `source_time`. A token
-/// that the cluster already has is at most renewed. The job has `part_count` such lists.
+/// that the cluster has committed is at most renewed. The job has `part_count` such lists.
 pub(crate) async fn load_tokens(
     host: &impl Host,
     mut tokens: Vec<ArchivedToken>,
@@ -102,7 +108,7 @@ pub(crate) async fn load_tokens(
     part_count: usize,
 ) -> Result<()> {
     let can_use_reserve = tokens.len().saturating_mul(part_count) <= MAX_RESERVE_TOKEN_COUNT;
-    tokens.sort_unstable_by_key(|token| (token.position.clone(), Reverse(token.expiry)));
+    tokens.sort_unstable_by_key(|token| (token.position.clone(), Reverse((token.timestamp, token.expiry))));
     let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
     for mut tokens in divide_into_batches(tokens, chunk_bytes, |token| size_of_val(token) as u64) {
         while !tokens.is_empty() {
@@ -145,9 +151,9 @@ impl PointAges {
     }
 
     /// Returns the lifetime that is left of a token which had `expiry` at the hybrid time `sequence`. It counts from the
-    /// next point, so the result is never too short.
-    fn compute_remaining_lifetime(&self, sequence: Timestamp, expiry: Timestamp) -> Duration {
-        let later_count = self.0.partition_point(|(point, _)| point.timestamp >= sequence);
+    /// first point at or above `logged_before`, so the result is never too short.
+    fn compute_remaining_lifetime(&self, sequence: Timestamp, expiry: Timestamp, logged_before: Timestamp) -> Duration {
+        let later_count = self.0.partition_point(|(point, _)| point.timestamp >= sequence.max(logged_before));
         let age = self.0[..later_count].last().map_or(Duration::ZERO, |&(_, age)| age);
         Duration::from_nanos(expiry.0.saturating_sub(sequence.0)).min(TOKEN_LIFETIME).saturating_sub(age)
     }
@@ -156,6 +162,10 @@ impl PointAges {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RestoreTokensTask {
     segments: Vec<Block>,
+    /// For each segment, a timestamp from which on the points follow those of its records that have no higher sequence.
+    segment_bounds: Vec<Timestamp>,
+    /// The points that have exchanged clocks with every group.
+    ordered_timestamps: BTreeSet<Timestamp>,
     timestamp: Timestamp,
     ages: PointAges,
     /// The number of such tasks in the job.
@@ -168,14 +178,16 @@ impl RestoreTokensTask {
     }
 
     pub async fn restore_tokens(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
-        let Self { segments, timestamp, ages, task_count } = self;
+        let Self { segments, segment_bounds, ordered_timestamps, timestamp, ages, task_count } = self;
         let contents = read_blocks(archive, &segments).await?;
         let select_tokens = move || {
-            let records = contents.iter().flat_map(|content| iterate_stored::<ChangeRecord>(content));
-            let select_token = |record: ChangeRecord| {
+            let segments = contents.iter().zip(segment_bounds);
+            let records = segments.flat_map(|(content, bound)| iterate_stored(content).zip(std::iter::repeat(bound)));
+            let select_token = |(record, bound): (ChangeRecord, Timestamp)| {
                 let sequence = record.sequence;
                 let token = ArchivedToken::from_record(record).filter(|token| token.timestamp <= timestamp)?;
-                let lifetime = ages.compute_remaining_lifetime(sequence, token.expiry);
+                let logged_before = ordered_timestamps.range(sequence..).next().map_or(bound, |&next| next.min(bound));
+                let lifetime = ages.compute_remaining_lifetime(sequence, token.expiry, logged_before);
                 let expiry = Timestamp(timestamp.0 + lifetime.as_nanos() as u64);
                 (expiry > timestamp).then_some(ArchivedToken { expiry, ..token })
             };
@@ -190,14 +202,36 @@ impl ArchivedPoint {
     pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress, phase: &str) -> Result<()> {
         let timestamp = self.point.timestamp;
         let mut ages = PointAges(vec![(self.point, Duration::ZERO)]);
-        let find_min_sequence = |points: &[Point]| ages.add_earlier_points(points);
-        let (_, segments) =
-            read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence)
-                .await?;
-        let batches = divide_into_batches(segments, progress.task_bytes, |segment| segment.size_bytes);
+        let (mut segments, mut ordered_timestamps) = (Vec::new(), BTreeSet::new());
+        let (mut later_sequence, mut log_bound) = (Timestamp(u64::MAX), Timestamp(u64::MAX));
+        let find_min_sequence = |manifest: &ChainLink| {
+            // The coordinator had the answers to this round's marks when it sent its clock with those of a later round.
+            let sequence = manifest.positions.values().map(|position| position.sequence).max().unwrap_or_default();
+            if sequence < later_sequence {
+                log_bound = std::mem::replace(&mut later_sequence, sequence);
+            }
+            // A scan's segments can be much older than their manifest, and their sequence follows an exchange of clocks.
+            segments.extend(manifest.segments.iter().map(|segment| {
+                let is_scanned = segment.object_name.contains(SCANNED_SEGMENT_KIND);
+                (segment.clone(), if is_scanned { Timestamp::default() } else { log_bound })
+            }));
+            ordered_timestamps.extend(&manifest.ordered_timestamps);
+            ages.add_earlier_points(&manifest.points)
+        };
+        read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence).await?;
+        let batches = divide_into_batches(segments, progress.task_bytes, |(segment, _)| segment.size_bytes);
         let task_count = batches.len();
-        let tasks = batches.into_iter().map(|segments| {
-            Task::RestoreTokens(RestoreTokensTask { segments, timestamp, ages: ages.clone(), task_count })
+        let tasks = batches.into_iter().map(|batch| {
+            let (segments, segment_bounds) = batch.into_iter().unzip();
+            let (ordered_timestamps, ages) = (ordered_timestamps.clone(), ages.clone());
+            Task::RestoreTokens(RestoreTokensTask {
+                segments,
+                segment_bounds,
+                ordered_timestamps,
+                timestamp,
+                ages,
+                task_count,
+            })
         });
         progress.run_phase::<()>(host, phase, &self.source, tasks.collect()).await.map(drop)
     }

@@ -3,7 +3,7 @@
 use super::record::{RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
 use super::{RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
-use coppicedb_protocol::{ArchivedToken, AttemptId, GroupStore, Timestamp};
+use coppicedb_protocol::{ArchivedToken, AttemptId, GroupStore, NodeId, Timestamp};
 
 const NANOSECONDS_PER_MS: u64 = 1_000_000;
 
@@ -61,9 +61,16 @@ impl RetentionLog {
     }
 }
 
+/// Returns the attempt of a loaded token, for which no recovery asks. It is below every real attempt, and ascends with
+/// the commit timestamp in the source cluster, which no clock of this cluster may observe.
+fn build_loaded_attempt(token: &ArchivedToken) -> AttemptId {
+    AttemptId { time: Timestamp::default(), node_id: NodeId(token.timestamp.0) }
+}
+
 impl RetainedRecords {
-    /// Adds `token` with the lifetime that it had at `source_time`, and returns it as of `now`. If its key has a token,
-    /// that is at most renewed, since a backup has one record for each renewal and they are loaded in any order.
+    /// Adds `token` with the lifetime that it had at `source_time`, and returns it as of `now`. A backup has one record
+    /// for each renewal and each reuse of a key, and they are loaded in any order. The key keeps the latest expiry and the
+    /// latest transaction, and one that this cluster has committed counts as later than all loaded ones.
     pub(crate) fn load_token(
         &mut self,
         store: &mut dyn GroupStore,
@@ -75,11 +82,12 @@ impl RetainedRecords {
         let id = RecordId(token.id);
         let remaining_ns = token.expiry.0.saturating_sub(source_time.0);
         let remaining_ms = (remaining_ns / NANOSECONDS_PER_MS).min(self.tokens.lifetime_ms);
-        let expiry_ms = elapsed_ms + remaining_ms;
         let stored_expiry_ms = self.tokens.read_record(store, id).map(|(header, _)| header.expiry_ms);
+        let expiry_ms = (elapsed_ms + remaining_ms).max(stored_expiry_ms.unwrap_or(0));
+        let loaded = Retained::Token { digest: token.digest, attempt: build_loaded_attempt(token), timestamp: now };
         let content = match stored_expiry_ms.and_then(|_| self.tokens.find_record(store, id)) {
-            // The other cluster's timestamps mean nothing here, and no recovery asks for its attempt.
-            None => Retained::Token { digest: token.digest, attempt: AttemptId::default(), timestamp: now },
+            None => loaded,
+            Some(Retained::Token { attempt, .. }) if attempt < build_loaded_attempt(token) => loaded,
             Some(stored @ Retained::Token { digest, .. })
                 if digest == token.digest && stored_expiry_ms < Some(expiry_ms) =>
             {
@@ -90,7 +98,7 @@ impl RetainedRecords {
         let mut writer = self.tokens.open_writer(store, elapsed_ms, KeyPosition::from_key(&token.position));
         writer.expiry_ms = expiry_ms;
         writer.write_record(id, content, stored_expiry_ms.is_some());
-        let expiry = Timestamp(now.0 + remaining_ms * NANOSECONDS_PER_MS);
+        let expiry = Timestamp(now.0 + (expiry_ms - elapsed_ms) * NANOSECONDS_PER_MS);
         Some(ArchivedToken { timestamp: now, expiry, ..token.clone() })
     }
 }

@@ -32,7 +32,9 @@ pub fn list_stored_tokens(store: &mut dyn GroupStore) -> Vec<ArchivedToken> {
     let elapsed_ms = read_elapsed_ms(store);
     let log = RetentionLog::load(store, LEDGER_RECORDS, Duration::ZERO);
     let (mut tokens, _) = log.read_tokens(store, elapsed_ms, Timestamp::default(), 0, usize::MAX);
-    tokens.sort_unstable_by_key(|token| (token.position.clone(), token.id, std::cmp::Reverse(token.expiry)));
+    tokens.sort_unstable_by_key(|token| {
+        (token.position.clone(), token.id, std::cmp::Reverse((token.timestamp, token.expiry)))
+    });
     tokens.dedup_by_key(|token| token.id);
     tokens
 }

@@ -7,6 +7,29 @@ const STEP_MACHINE_COUNT: usize = 9;
 const STEP_SECONDS: u64 = 30;
 
 impl BackupCheck {
+    /// Cuts `machines` off for `duration`, and restarts the second with a clock that leads by `lead_seconds`. Returns the
+    /// end of the partition.
+    pub(super) fn isolate_with_fast_clock(
+        &self,
+        machines: &[MachineIndex],
+        lead_seconds: u64,
+        duration: Duration,
+    ) -> Duration {
+        let end = self.simulation.get_time() + duration;
+        let mut world = self.simulation.get_world();
+        for &inner in machines {
+            for outer in (0..self.simulation.profile.machine_count).filter(|index| !machines.contains(index)) {
+                world.network.links[inner][outer].stalled_until = end;
+                world.network.links[outer][inner].stalled_until = end;
+            }
+        }
+        world.stop_process(machines[1], Termination::Crash);
+        world.wall_clock_lead = Duration::from_secs(lead_seconds);
+        world.start_process(machines[1]);
+        world.wall_clock_lead = Duration::ZERO;
+        end
+    }
+
     /// Restarts the backup until its log of points has a quorum outside the controller's machines, and returns that.
     async fn find_point_log_quorum(&self) -> Result<Vec<MachineIndex>> {
         loop {
@@ -32,20 +55,7 @@ fn check_step_in_partition(lead_seconds: u64, partition_duration: Duration) {
     let set_machine_count = |profile: &mut Profile| profile.machine_count = STEP_MACHINE_COUNT;
     run_test_with_profile(TEST_TIMEOUT, set_machine_count, async move |check| {
         let machines = check.find_point_log_quorum().await?;
-        let end = check.simulation.get_time() + partition_duration;
-        {
-            let mut world = check.simulation.get_world();
-            for &inner in &machines {
-                for outer in (0..STEP_MACHINE_COUNT).filter(|index| !machines.contains(index)) {
-                    world.network.links[inner][outer].stalled_until = end;
-                    world.network.links[outer][inner].stalled_until = end;
-                }
-            }
-            world.stop_process(machines[1], Termination::Crash);
-            world.wall_clock_lead = Duration::from_secs(lead_seconds);
-            world.start_process(machines[1]);
-            world.wall_clock_lead = Duration::ZERO;
-        }
+        let end = check.isolate_with_fast_clock(&machines, lead_seconds, partition_duration);
         check.sleep_seconds(8).await;
         let time = check.pass_second().await;
         check.sleep_seconds(4).await;

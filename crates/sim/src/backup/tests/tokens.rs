@@ -11,10 +11,14 @@ use std::pin::pin;
 impl BackupCheck {
     /// Sends a transaction with `token` that puts `hash_key`. The digest depends only on the token.
     pub(super) async fn send_trade(&self, token: u8, hash_key: u64) -> Result<()> {
-        let put = ItemAddress::new(self.get_table_id(TABLE_NAME).await?, hash_key, 0).build_put(0, 0, None);
+        self.send_transaction(self.get_table_id(TABLE_NAME).await?, token, token.into(), hash_key).await
+    }
+
+    async fn send_transaction(&self, table_id: TableId, token: u8, digest: u128, hash_key: u64) -> Result<()> {
+        let put = ItemAddress::new(table_id, hash_key, 0).build_put(0, 0, None);
         let mut transaction = self.simulation.build_transaction(vec![put]);
         transaction.ledger_key = build_key(TableId::LEDGER, &[token], &[]);
-        transaction.digest = token.into();
+        transaction.digest = digest;
         let request = ClientRequest::Transaction(transaction);
         let (outcome, _) = self.simulation.send_tries(request, CallHeaders::Numbered).await?;
         ensure!(matches!(outcome, WriteOutcome::Applied { .. }), "token={token} has outcome={outcome:?}");
@@ -269,4 +273,84 @@ fn test_table_whose_restore_waits_for_its_tokens_can_be_deleted() {
         check.wait_for_job().await?;
         check.check_items(TABLE_NAME, &[]).await
     });
+}
+
+#[test]
+fn test_token_of_a_group_whose_clock_lagged_keeps_its_lifetime() {
+    run_test_with_profile(
+        TEST_TIMEOUT + 3 * TOKEN_LIFETIME,
+        |profile| profile.machine_count = 9,
+        async |check| {
+            // An exchange of clocks follows the first token, so the partition does not extend its lifetime.
+            check.send_trade(1, 1).await?;
+            check.pass_second().await;
+            let table_id = check.get_table_id(TABLE_NAME).await?;
+            let map = check.simulation.get_map().context("a node is down")?;
+            let list_machines = |group_id: GroupId| {
+                let members = map.groups[&group_id].members.iter();
+                Vec::from_iter(members.filter_map(|&id| check.simulation.get_world().find_machine(id)))
+            };
+            // These machines have the quorum of the controller, and of no group of the trade.
+            let has_no_quorum = |pair: &[MachineIndex; 2]| {
+                let mut groups = [table_id, TableId::LEDGER].into_iter().map(|id| map.tables[&id].root_group_id);
+                groups.all(|id| !pair.iter().all(|machine| list_machines(id).contains(machine)))
+            };
+            let controllers = list_machines(GroupId::CONTROLLER);
+            let pairs = [[0, 1], [0, 2], [1, 2]].map(|pair| pair.map(|index| controllers[index]));
+            let machines = pairs.into_iter().find(has_no_quorum).context("the groups share their machines")?;
+            check.isolate_with_fast_clock(&machines, 3_600, Duration::from_secs(300));
+            check.sleep_seconds(270).await;
+            while check.send_transaction(table_id, 2, 2, 2).await.is_err() {}
+            let committed_at = check.simulation.get_time();
+            check.sleep_seconds(40).await;
+            let time = check.pass_second().await;
+            let remaining_lifetime = TOKEN_LIFETIME - (check.simulation.get_time() - committed_at);
+            check.wait_until_archived().await?;
+            check.make_cluster_forget_trades().await?;
+            check.start_restore(Some(time), "").await?;
+            check.wait_for_job().await?;
+            check.sleep_seconds(remaining_lifetime.as_secs() - 10).await;
+            for token in 1..=2 {
+                check.send_trade(token, 10 + u64::from(token)).await?;
+            }
+            check.check_items(TABLE_NAME, &[1, 2, 11]).await
+        },
+    );
+}
+
+#[test]
+fn test_restore_after_a_gap_has_the_last_transaction_of_a_reused_token() {
+    const TOKENS: std::ops::Range<u8> = 0..8;
+    // The padding puts the two transactions of a token into different tasks.
+    for padding_count in [0, 120] {
+        run_long_test(TEST_TIMEOUT + 3 * TOKEN_LIFETIME, async move |check| {
+            let table_id = check.get_table_id(TABLE_NAME).await?;
+            check.restart_cluster(|| check.host.are_other_clocks_unreachable.set(true)).await;
+            check.sleep_seconds(20).await;
+            for token in TOKENS {
+                check.send_transaction(table_id, token, 1, 1).await?;
+            }
+            for _ in 0..padding_count {
+                check.simulation.write_item(ItemAddress::new(table_id, 1, 0).build_put(0, 100_000, None)).await?;
+            }
+            check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+            let last_earlier_name =
+                check.host.archive.objects.borrow().keys().rfind(|name| name.contains("-log-")).cloned();
+            for token in TOKENS {
+                check.send_transaction(table_id, token, 2, 2).await?;
+            }
+            check.host.are_other_clocks_unreachable.set(false);
+            ensure!(!check.wait_until_archived().await?.gaps.is_empty(), "the backup has no gap");
+            check.make_cluster_forget_trades().await?;
+            check.intercept_requests(move |_, name| {
+                Ok(Duration::from_secs((name.contains("-log-") && Some(name) > last_earlier_name.as_deref()).into()))
+            });
+            check.start_restore(None, "").await?;
+            check.wait_for_job().await?;
+            for token in TOKENS {
+                check.send_transaction(check.get_table_id(TABLE_NAME).await?, token, 2, 12).await?;
+            }
+            check.check_items(TABLE_NAME, &[1, 2]).await
+        });
+    }
 }
