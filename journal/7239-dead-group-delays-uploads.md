@@ -4,6 +4,11 @@
 
 **Cause.** A round marks the logs of all groups before it uploads any, so that a committed transaction has its token in the same manifest. The mark of a group without a quorum fails only after ten tries, in about 55 s.
 
-**Not fixed, and no fix was tried.** A shorter timeout would also fail rounds that an overloaded group merely delays, and a second is restorable only after a round in which every group answers.
+**Fix.** A round waits one round interval for the first marks, and then uploads the groups that have answered, without making a second restorable. The unanswered marks continue into the next rounds, so a slow group keeps its ten tries.
+During an upload of over 5 s, the coordinator pings the group, and leaves it out of the round if a ping is unanswered for 10 s.
 
-**Test.** `test_group_without_a_quorum_does_not_delay_the_uploads_of_the_others` in `crates/sim/src/backup/tests/unavailable_groups.rs` is expected to fail.
+**Cost.** A group that takes over 5 s for its mark is uploaded a round later. One that answers nothing for 10 s during its upload repeats it, and that round makes no second restorable.
+
+**Still open.** While the group with the backup's state has no quorum, no round ends. No fix was tried: a log may be freed only once that state names its manifest, since a deposed coordinator's manifest is in no chain.
+
+**Tests.** `crates/sim/src/backup/tests/unavailable_groups.rs` loses a quorum before a round and during an upload. `test_uploads_continue_while_the_state_of_the_backup_has_no_quorum` is expected to fail.

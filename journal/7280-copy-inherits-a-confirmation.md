@@ -11,6 +11,8 @@ If none of their addresses answers, as when the only leader executed the command
 **Cost.** A repeated `backup start` asks up to eight leaders, for at most 1 s. Its state item, which no release has, gains one field. Frames and archives are unchanged.
 The command must be repeated if all nodes move before its round. So it must if all directories have just changed at the same addresses, and none of the stored nodes still leads a group at the first check.
 
-**Still open.** Disks that are rolled back in place have the same identities. If their state has a pending confirmation, the new history starts as usual, but without the warning that it is unconfirmed. This is known issue 280.
+**Rollback in place.** Such disks have the same identities, so their pending confirmation hid the rollback, and also ended a pause for another writer. The command now stores the name of the destination's last manifest,
+and a coordinator discards the confirmation if an abandoned history has a later one. The first `backup start` in a destination with earlier backups had the same mistake, and now accepts only manifests below its own name.
+That costs the command one listing. If the listing fails, the retention and the key apply, but no other history is superseded. A discarded confirmation delays the new history by another 20 s.
 
-**Tests.** `crates/sim/src/backup/tests/confirmations.rs` has copies at new addresses, in other directories, on other machines and of a paused cluster; a confirmation through each node, a gateway-only one too, that crashes at once; and the expected failure of the rollback.
+**Tests.** `crates/sim/src/backup/tests/confirmations.rs` has copies at new addresses, in other directories, on other machines and of a paused cluster; a confirmation through each node, a gateway-only one too, that crashes at once; and rollbacks of a running, a paused and a new backup.

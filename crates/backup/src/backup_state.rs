@@ -2,8 +2,9 @@
 //! of their own, so that neither interrupts the other.
 
 use crate::clock_offsets::LowerOffsetBound;
-use crate::gaps::Gap;
+use crate::gaps::Discontinuity;
 use crate::identities::{ConfirmedNodes, NodeIdentity};
+use crate::lease::LeaseObservation;
 use crate::manifest::{ObjectNames, Point, parse_name_numbers};
 use crate::retention::RetainedBase;
 use crate::scan_progress::ScanState;
@@ -12,6 +13,7 @@ use crate::{Host, Location, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClusterMap, PeerAddress, Timestamp};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 pub(crate) const BACKUP_STATE_NAME: &str = "backup";
 pub(crate) const SETTINGS_STATE_NAME: &str = "backup-settings";
@@ -24,6 +26,8 @@ pub(crate) struct Settings {
     pub start_id: u64,
     #[serde(default)]
     pub confirmed_nodes: ConfirmedNodes,
+    /// The last manifest that is known to precede the command, which supersedes no history with a later one.
+    pub confirmed_manifest_name: Option<String>,
     pub destination: Location,
     pub retention_seconds: u64,
 }
@@ -44,6 +48,9 @@ pub(crate) struct Backup {
     /// From the [`Settings`] of `start_id`.
     #[serde(skip)]
     pub confirmed_nodes: ConfirmedNodes,
+    /// From the [`Settings`] of `start_id`.
+    #[serde(skip)]
+    pub confirmed_manifest_name: Option<String>,
     /// The addresses of some nodes of the cluster that owns the backup.
     pub peer_addresses: Vec<PeerAddress>,
     /// Those of some of its nodes, the latest last.
@@ -69,6 +76,8 @@ pub(crate) struct Backup {
     pub bases: Vec<RetainedBase>,
     /// The objects of lower manifest numbers are deleted.
     pub first_stored_number: u64,
+    /// The jobs that had leases at the latest deletion, by the id of their temporary directory.
+    pub leases: BTreeMap<String, LeaseObservation>,
     /// This release has started the chain, so it has no [unlogged tables](crate::unlogged_tables).
     pub has_logged_all_loads: bool,
     /// When the base was adopted, while it has no point.
@@ -76,7 +85,7 @@ pub(crate) struct Backup {
     pub latest_point: Option<Point>,
     pub lower_offset_bound: LowerOffsetBound,
     /// The latest ones, the oldest first.
-    pub gaps: Vec<Gap>,
+    pub gaps: Vec<Discontinuity>,
     /// A group has dropped its change log since `latest_point`.
     pub has_dropped_changes: bool,
     /// When the latest round ended, or else when the backup started.
@@ -117,6 +126,7 @@ impl Backup {
             Settings {
                 start_id: self.start_id,
                 confirmed_nodes: self.confirmed_nodes,
+                confirmed_manifest_name: self.confirmed_manifest_name,
                 destination: self.destination,
                 retention_seconds: self.retention_seconds,
                 ..

@@ -3,12 +3,12 @@
 use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settings, load_backup};
 use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::{list_data_files, write_start_marker};
-use crate::gaps::{Gap, GapCause};
-use crate::history::{create_marker, has_other_history, list_own_markers};
+use crate::gaps::{Gap, GapCause, list_gaps};
+use crate::history::{create_marker, find_later_manifest, has_other_history, list_own_markers};
 use crate::identities::list_peer_addresses;
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::loading::{NewTable, create_existence_error};
-use crate::manifest::TEMPORARY_DIRECTORY;
+use crate::manifest::{Point, TEMPORARY_DIRECTORY};
 use crate::replay::ArchivedPoint;
 use crate::salvage::{SalvageStep, StagedSalvage, execute_step};
 use crate::selection::{Caveats, Selection, list_manifest_seconds};
@@ -229,12 +229,16 @@ async fn describe_backup(host: &impl Host) -> Result<Response> {
     let Some(backup) = load_backup(host).await? else { return Ok(Response::Backup(BackupStatus::default())) };
     let is_running = backup.is_running(&host.get_map());
     let problem = if is_running { explain_stall(&backup, read_timestamp(host).await?) } else { backup.problem.clone() };
-    let earliest_restorable_time = backup.bases.first().map(|base| base.first_unix_seconds);
+    let first_point = backup
+        .bases
+        .first()
+        .map(|base| Point { unix_seconds: base.first_unix_seconds, timestamp: base.first_timestamp });
+    let gaps = first_point.zip(backup.latest_point).map(|(first, latest)| list_gaps(&backup.gaps, first, latest));
     Ok(Response::Backup(BackupStatus {
         is_running,
-        earliest_restorable_time,
+        earliest_restorable_time: first_point.map(|point| point.unix_seconds),
         latest_restorable_time: backup.latest_point.map(|point| point.unix_seconds),
-        gaps: backup.gaps.into_iter().filter(|gap| Some(gap.start) > earliest_restorable_time).collect(),
+        gaps: gaps.unwrap_or_default(),
         destination: Some(backup.destination.url),
         retention_seconds: Some(backup.retention_seconds),
         problem,
@@ -275,8 +279,17 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         }
         let start_id = host.generate_id();
         let confirmed_nodes = backup.read_confirmed_nodes(host).await;
-        settings.value =
-            Some(Settings { epoch: backup.epoch, start_id, confirmed_nodes, destination, retention_seconds });
+        // A new key or retention must also apply during an outage.
+        let listed_name = find_later_manifest(host, &archive, backup).await.unwrap_or_default();
+        let confirmed_manifest_name = listed_name.or(backup.manifest_name.clone());
+        settings.value = Some(Settings {
+            epoch: backup.epoch,
+            start_id,
+            confirmed_nodes,
+            confirmed_manifest_name,
+            destination,
+            retention_seconds,
+        });
         return settings.try_save(host).await;
     }
     let has_unknown_predecessor = has_other_history(host, previous, &destination).await?;

@@ -66,6 +66,21 @@ pub(crate) async fn has_other_history(
     Ok(!HistoryGuard::new(&backup).list_foreign_manifests(host, &backup).await?.is_empty())
 }
 
+/// Returns the greatest name of this cluster's manifests, if it follows the last one of `backup`.
+pub(crate) async fn find_later_manifest(
+    host: &impl Host,
+    archive: &impl Archive,
+    backup: &Backup,
+) -> Result<Option<String>> {
+    Ok(list_cluster_manifests(host, archive, backup.manifest_name.as_deref().unwrap_or_default()).await?.pop_last())
+}
+
+/// Returns the names of this cluster's manifests that are greater than `after`.
+async fn list_cluster_manifests(host: &impl Host, archive: &impl Archive, after: &str) -> Result<BTreeSet<String>> {
+    let names = list_own_objects(archive, MANIFEST_DIRECTORY, after).await?.into_iter().map(|object| object.name);
+    Ok(names.filter(|name| name.contains(&format_cluster_name(host))).collect())
+}
+
 /// What a coordinator does after a check.
 #[derive(PartialEq)]
 pub(crate) enum Verdict {
@@ -103,9 +118,8 @@ impl HistoryGuard {
         let first_name = backup.get_names(self.checked_number + 1).get_manifest_prefix();
         let first_name = if backup.has_unknown_predecessor { String::new() } else { first_name };
         let archive = host.open_archive(&backup.destination)?;
-        let objects = list_own_objects(&archive, MANIFEST_DIRECTORY, &first_name).await?;
-        let names = objects.into_iter().map(|object| object.name);
-        Ok(names.filter(|name| name.contains(&format_cluster_name(host)) && !self.own_names.contains(name)).collect())
+        let names = list_cluster_manifests(host, &archive, &first_name).await?;
+        Ok(names.into_iter().filter(|name| !self.own_names.contains(name)).collect())
     }
 
     /// Precedes each round. Fails while the backup must not advance.
@@ -131,12 +145,19 @@ impl HistoryGuard {
                 let foreign_name = foreign_names.last();
                 tracing::warn!(foreign_name, "another history of this cluster has written to the backup, or still may");
                 if (is_confirmed || !self.is_verified) && self.is_abandoned(host, backup, foreign_name).await? {
+                    if is_confirmed && foreign_name > backup.confirmed_manifest_name.as_ref() {
+                        // The other history has advanced since the command, as when the disks are rolled back to it.
+                        backup.checked_start_id = backup.start_id;
+                        return Ok(Verdict::Restart);
+                    }
                     // Disks that are older than their own chain may be from different moments, and the pending points
                     // of a copy would hide the original's.
                     let is_original = (is_confirmed && backup.has_other_writer)
                         || !foreign_names.iter().any(|name| name.contains(&backup.name));
                     let is_original = foreign_names.is_empty() || (is_original && !backup.is_possible_copy);
-                    let is_unconfirmed = !is_confirmed && (backup.is_unconfirmed || !backup.has_unknown_predecessor);
+                    let is_predecessor = backup.has_unknown_predecessor
+                        && foreign_name < Some(&backup.get_names(0).get_manifest_prefix());
+                    let is_unconfirmed = !is_confirmed && (backup.is_unconfirmed || !is_predecessor);
                     start_new_chain(host, backup, is_original && is_log_continuous(host, backup).await?).await?;
                     backup.is_unconfirmed = is_unconfirmed;
                 } else {

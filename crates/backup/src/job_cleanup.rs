@@ -1,4 +1,6 @@
 //! Deletes the leases and the temporary objects of ended jobs, and repeats that until their source answers.
+//!
+//! Invariant: a job's leases are deleted after its temporary objects, so that their expiry finds those that remain.
 
 use crate::job::{JOB_STATE_NAME, Job};
 use crate::listing::delete_objects;
@@ -11,6 +13,8 @@ use std::time::Duration;
 pub(crate) const CLEANUP_STATE_NAME: &str = "job-cleanup";
 const MAX_PENDING_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A task that nobody polls any more still completes its upload, so the deletion is repeated for this long.
+const REPETITION_DURATION: Duration = Duration::from_secs(600);
 
 /// The points of the jobs whose objects are not yet deleted, by job id.
 pub(crate) type PendingCleanups = BTreeMap<u64, ArchivedPoint>;
@@ -29,30 +33,39 @@ pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &Arch
 impl ArchivedPoint {
     pub(crate) async fn delete_job_objects(&self, host: &impl Host) -> Result<()> {
         let archive = host.open_archive(&self.source)?;
-        self.delete_leases(&archive).await?;
-        delete_objects(&archive, &self.temporary_directory, |_| true).await
+        delete_objects(&archive, &self.temporary_directory, |_| true).await?;
+        self.delete_leases(&archive).await
     }
 }
 
+/// Returns once the pending cleanups have changed.
 pub(crate) async fn run_cleanups(host: &impl Host, mut state: StoredState<PendingCleanups>) -> Result<()> {
-    if state.value.is_empty() {
-        return Ok(());
-    }
-    let job: Job = load_state(host, JOB_STATE_NAME).await?;
     let pending_count = state.value.len();
-    for (job_id, point) in state.value.clone() {
-        if job_id < job.status.job_id || (job_id == job.status.job_id && job.kind.is_none()) {
-            match point.delete_job_objects(host).await {
-                Err(BackupError::Transient(_)) => continue,
-                Err(error) => tracing::warn!(%error, job_id, "the job's lease and temporary objects are not deleted"),
-                Ok(()) => {}
+    let mut deadlines = BTreeMap::new();
+    while pending_count > 0 && !state.has_changed(host).await? {
+        let job: Job = load_state(host, JOB_STATE_NAME).await?;
+        for (job_id, point) in state.value.clone() {
+            if job_id < job.status.job_id || (job_id == job.status.job_id && job.kind.is_none()) {
+                let now = host.read_monotonic_clock();
+                let is_last_try = deadlines.get(&job_id).is_some_and(|&deadline| now >= deadline);
+                match point.delete_job_objects(host).await {
+                    Err(error @ BackupError::Permanent(_)) => {
+                        tracing::warn!(%error, job_id, "the job's lease and temporary objects are not deleted")
+                    }
+                    _ if is_last_try => {}
+                    Err(BackupError::Transient(_)) => continue,
+                    Ok(()) => {
+                        deadlines.entry(job_id).or_insert(now + REPETITION_DURATION);
+                        continue;
+                    }
+                }
+                state.value.remove(&job_id);
             }
-            state.value.remove(&job_id);
         }
+        if state.value.len() < pending_count {
+            return state.save(host).await;
+        }
+        host.sleep(RETRY_INTERVAL).await;
     }
-    if state.value.len() < pending_count {
-        return state.save(host).await;
-    }
-    host.sleep(RETRY_INTERVAL).await;
     Ok(())
 }

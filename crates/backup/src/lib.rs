@@ -43,6 +43,7 @@ mod task_memory;
 mod tokens;
 mod unix_time;
 mod unlogged_tables;
+mod unresponsive_groups;
 
 pub use commands::{BackupStatus, JobStatus, Request, Response, execute_request};
 pub use coordinator::run_node;

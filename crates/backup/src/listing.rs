@@ -56,13 +56,19 @@ pub(crate) async fn list_own_objects(archive: &impl Archive, directory: &str, af
     Ok(objects)
 }
 
-/// Deletes those results of [`list_own_objects`] whose name is selected.
+/// Returns `name` without the suffix `#NUMBER`, which a file has until its upload to a directory completes.
+fn strip_upload_suffix(name: &str) -> &str {
+    name.rsplit_once('#').filter(|(_, number)| is_decimal(number, 1)).map_or(name, |(name, _)| name)
+}
+
+/// Deletes those results of [`list_own_objects`] whose name is selected, and the interrupted uploads of such names.
 pub(crate) async fn delete_objects(
     archive: &impl Archive,
     directory: &str,
     is_selected: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    let objects = list_own_objects(archive, directory, "").await?;
-    let names = objects.iter().map(|object| object.name.as_str()).filter(|name| is_selected(name));
+    let objects = archive.list_objects_after(directory, "", is_backup_name).await?;
+    let is_deleted = |name: &str| is_own_object(name) && is_selected(name);
+    let names = objects.iter().map(|object| object.name.as_str()).filter(|name| is_deleted(strip_upload_suffix(name)));
     stream::iter(names).map(|name| archive.delete_object(name)).buffered(REQUEST_CONCURRENCY).try_collect().await
 }

@@ -4,10 +4,11 @@
 //! the agreed time too, so the period must also have passed on the coordinators' monotonic clocks.
 
 use crate::backup_state::Backup;
-use crate::lease::find_leased_number;
+use crate::lease::LeaseCounts;
 use crate::listing::delete_objects;
 use crate::manifest::parse_name_numbers;
 use crate::{Host, Result};
+use coppicedb_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ const DELETIONS_PER_PERIOD: u64 = 64;
 pub(crate) struct RetainedBase {
     pub first_manifest_number: u64,
     pub first_unix_seconds: u64,
+    /// The timestamp of that point. It is zero in the state of an earlier release.
+    #[serde(default)]
+    pub first_timestamp: Timestamp,
     /// A lower bound of the time since that point: it omits the time without a coordinator. `None` until the end of the
     /// round that records the base, and in the state of an earlier release.
     pub age_ms: Option<u64>,
@@ -67,19 +71,19 @@ impl Backup {
     }
 
     /// Deletes what precedes the first base and every lease, objects that no manifest names included. Returns the next
-    /// value of `first_stored_number`.
-    pub(crate) async fn delete_expired_objects(self, host: &impl Host) -> Result<u64> {
+    /// value of `first_stored_number`, and the remaining leases.
+    pub(crate) async fn delete_expired_objects(self, host: &impl Host) -> Result<(u64, LeaseCounts)> {
         let archive = host.open_archive(&self.destination)?;
-        let leased_number = find_leased_number(host, &archive, &self.name).await?;
+        let (leased_number, lease_counts) = self.find_leased_number(&archive).await?;
         let first_number = self.get_first_retained_number().min(leased_number.unwrap_or(u64::MAX));
         if first_number <= self.first_stored_number {
-            return Ok(self.first_stored_number);
+            return Ok((self.first_stored_number, lease_counts));
         }
         let is_expired = |name: &str| parse_name_numbers(name).next().is_some_and(|number| number < first_number);
         for directory in self.get_names(first_number).list_directories() {
             delete_objects(&archive, &directory, is_expired).await?;
         }
-        Ok(first_number)
+        Ok((first_number, lease_counts))
     }
 }
 
@@ -92,8 +96,12 @@ mod tests {
         const RETENTION_SECONDS: u64 = 7 * 24 * 3_600;
         let mut bases = Vec::new();
         for first_unix_seconds in (0..RETENTION_SECONDS).step_by(5) {
-            let base =
-                RetainedBase { first_manifest_number: first_unix_seconds / 60, first_unix_seconds, age_ms: None };
+            let base = RetainedBase {
+                first_manifest_number: first_unix_seconds / 60,
+                first_unix_seconds,
+                first_timestamp: Timestamp::default(),
+                age_ms: None,
+            };
             record_base(&mut bases, base, RETENTION_SECONDS);
         }
         assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD);

@@ -16,6 +16,7 @@ use crate::clock_offsets::{compute_upper_bounds, measure_round_offset_ms};
 use crate::cluster::{call_archive, create_response_error, list_data_groups, read_timestamp, wait_for_map};
 use crate::gaps::{GapCause, record_gap};
 use crate::history::{HistoryGuard, Verdict};
+use crate::lease::LeaseCounts;
 use crate::manifest::{Base, Manifest};
 use crate::point_log::{is_later_point, run_point_log};
 use crate::points::{Sample, Samples};
@@ -27,6 +28,7 @@ use crate::table_times::record_table_times;
 use crate::task::{Task, run_task};
 use crate::tokens::add_earlier_tokens;
 use crate::unlogged_tables::fetch_unlogged_table_ids;
+use crate::unresponsive_groups::{FirstMarks, run_while_responsive};
 use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogMark, LogPosition, TOKEN_LIFETIME, Timestamp};
@@ -90,7 +92,9 @@ struct Archiver<'a, H: Host> {
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
     scan_progress: Rc<RefCell<ScanProgress>>,
-    deletion: RefCell<BackgroundWork<'a, u64>>,
+    deletion: RefCell<BackgroundWork<'a, (u64, LeaseCounts)>>,
+    /// Those of an earlier round that some groups have yet to answer.
+    first_marks: Cell<Option<FirstMarks<'a>>>,
     /// The last round archived a backlogged log.
     is_backlogged: Cell<bool>,
 }
@@ -110,6 +114,7 @@ pub(crate) async fn run_rounds(
         base_scan: RefCell::new(BackgroundWork::IDLE),
         scan_progress: Rc::default(),
         deletion: RefCell::new(BackgroundWork::IDLE),
+        first_marks: Cell::new(None),
         is_backlogged: Cell::new(false),
     };
     let run_background = poll_fn(|context| {
@@ -156,7 +161,9 @@ impl<H: Host> Archiver<'_, H> {
                 tracing::warn!(problem = backup.problem, "the backup is not advancing");
             }
             let now = host.read_monotonic_clock();
-            backup.advance_base_ages(now - std::mem::replace(&mut ages_updated_at, now));
+            let elapsed = now - std::mem::replace(&mut ages_updated_at, now);
+            backup.advance_base_ages(elapsed);
+            backup.advance_lease_ages(elapsed);
             if history.is_verified() {
                 self.finish_deletion(&mut backup);
                 // The operator may have raised the retention during a long round.
@@ -184,7 +191,11 @@ impl<H: Host> Archiver<'_, H> {
         if let (Err(error), None) = (&result, &backup.deletion_problem) {
             tracing::warn!(%error, "the expired objects of the backup are not deleted");
         }
-        backup.deletion_problem = result.map(|number| backup.first_stored_number = number).err().map(|e| e.to_string());
+        backup.deletion_problem = result.as_ref().err().map(BackupError::to_string);
+        if let Ok((first_stored_number, lease_counts)) = result {
+            backup.first_stored_number = first_stored_number;
+            backup.record_leases(lease_counts);
+        }
     }
 
     /// Removes the pending points up to the latest one of `backup`, which is saved, and those beyond the limit.
@@ -230,16 +241,25 @@ impl<H: Host> Archiver<'_, H> {
             Manifest { number: number + 1, previous_name, positions, base, log_bytes, ..Manifest::default() };
         // A later point can have a table that was loaded after the marks.
         let last_point = self.pending.borrow().back().map(|sample| sample.point);
-        let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
         let group_ids = list_data_groups(&self.host.get_map());
         // A transaction that has committed in every group before these marks has its ledger intent before the next ones.
-        let first_marks = join_all(group_ids.iter().map(|&id| mark_log(self.host, backup.epoch, id, None))).await;
-        let upload_log = async |(&group_id, first_mark): (&GroupId, Result<LogMark>)| -> Result<_> {
-            let resolved = first_mark?.resolved;
-            let (mark, segments) = self.upload_log(backup, &manifest, group_id).await?;
+        let unfinished_marks = self.first_marks.take().filter(|marks| marks.group_ids == group_ids);
+        let mut first_marks =
+            unfinished_marks.unwrap_or_else(|| FirstMarks::new(self.host, backup.epoch, &group_ids, last_point));
+        first_marks.collect_answers(self.host).await;
+        let last_point = first_marks.last_point;
+        let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
+        let upload_log = async |&group_id: &GroupId| -> Result<_> {
+            let resolved = first_marks.get_resolved_timestamp(group_id)?;
+            let upload = self.upload_log(backup, &manifest, group_id);
+            let (mark, segments) = run_while_responsive(self.host, group_id, upload).await?;
             Ok((LogMark { resolved: resolved.min(mark.resolved), ..mark }, segments))
         };
-        let results = join_all(group_ids.iter().zip(first_marks).map(upload_log)).await;
+        let results = join_all(group_ids.iter().map(upload_log)).await;
+        let failure_count = results.iter().filter(|result| result.is_err()).count();
+        if failure_count > 0 && failure_count == first_marks.count_unanswered() {
+            self.first_marks.set(Some(first_marks));
+        }
 
         let mut failure = None;
         let mut map_version = 0;
@@ -370,7 +390,7 @@ impl<H: Host> Archiver<'_, H> {
             let has_dropped_changes = std::mem::take(&mut backup.has_dropped_changes);
             if let Some(previous) = backup.latest_point.replace(point) {
                 let cause = if has_dropped_changes { GapCause::DroppedChanges } else { GapCause::UnrecordedTimes };
-                record_gap(&mut backup.gaps, previous.unix_seconds, point.unix_seconds, cause);
+                record_gap(&mut backup.gaps, previous.unix_seconds, point, cause);
             }
             let disagreement_seconds = sample.disagreement_seconds.or(group_disagreement);
             samples.push(Sample { disagreement_seconds, ..sample.clone() });
@@ -385,6 +405,7 @@ impl<H: Host> Archiver<'_, H> {
             let base = RetainedBase {
                 first_manifest_number: base.first_manifest_number,
                 first_unix_seconds: point.unix_seconds,
+                first_timestamp: point.timestamp,
                 age_ms: None,
             };
             record_base(&mut backup.bases, base, backup.retention_seconds);

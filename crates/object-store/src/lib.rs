@@ -7,7 +7,7 @@ mod listing;
 use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupError, Location, ObjectInfo, Result, S3Access};
 use futures_util::TryStreamExt;
-use listing::{Listing, ListingRoot};
+use listing::{Listing, ListingRoot, check_file_result};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -221,6 +221,14 @@ impl Archive for ObjectArchive {
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
+        // The library refuses the names of the files that its interrupted uploads leave.
+        if let ListingRoot::Directory(root_path) = &self.listing_root {
+            let (file_path, file_name) = (root_path.join(name), name.to_owned());
+            let remove_file = move || check_file_result(&file_name, std::fs::remove_file(file_path)).map(drop);
+            let request =
+                async |_, _| tokio::task::spawn_blocking(remove_file).await.expect("a panic ends the process");
+            return self.run_request(name, self.request_timeout, request).await;
+        }
         self.run_request(name, self.request_timeout, async |store, path| match store.delete(&path).await {
             Err(Error::NotFound { .. }) => Ok(()),
             result => result,
@@ -250,6 +258,15 @@ mod tests {
         let archive = ObjectArchive { request_timeout: Duration::from_millis(50), ..archive };
         let error = RUNTIME.block_on(archive.get_object("blocked", None)).unwrap_err();
         assert!(matches!(&error, BackupError::Transient(text) if text.contains("timeout=50ms")), "error={error:?}");
+    }
+
+    #[test]
+    fn test_file_of_an_interrupted_upload_is_deleted() {
+        let (directory, archive) = open_temporary_archive();
+        let path = directory.path().join("object#1");
+        fs::write(&path, "").unwrap();
+        (0..2).for_each(|_| RUNTIME.block_on(archive.delete_object("object#1")).unwrap());
+        assert!(!path.exists());
     }
 
     const HEADERS: &str = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nLast-Modified: Fri, 08 Jan 2027 12:00:00 GMT\r\n";

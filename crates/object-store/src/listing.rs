@@ -124,7 +124,7 @@ pub(crate) struct DirectoryListing {
 }
 
 /// Returns `None` if the file `name` does not exist, as after a concurrent deletion.
-fn check_file_result<T>(name: &str, result: io::Result<T>) -> Result<Option<T>> {
+pub(crate) fn check_file_result<T>(name: &str, result: io::Result<T>) -> Result<Option<T>> {
     match result {
         Ok(value) => Ok(Some(value)),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),

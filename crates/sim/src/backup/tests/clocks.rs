@@ -153,3 +153,30 @@ fn test_base_without_a_point_is_reported() {
         check.wait_for_problem("queries of their clocks").await.map(drop)
     });
 }
+
+#[test]
+fn test_status_has_exactly_the_refused_seconds_after_the_clocks_were_slow() {
+    for error_seconds in [-8 * 86_400, -40] {
+        run_test(async move |check| {
+            check.sleep_seconds(30).await;
+            check.restart_cluster(|| check.host.are_other_clocks_unreachable.set(true)).await;
+            check.sleep_seconds(15).await;
+            check.host.are_other_clocks_unreachable.set(false);
+            check.wait_until_archived().await?;
+            check.host.set_clock_errors(error_seconds, error_seconds);
+            check.sleep_seconds(10).await;
+            check.host.set_clock_errors(0, 0);
+            check.sleep_seconds(10).await;
+            let status = check.wait_until_archived().await?;
+            let (first, last) =
+                status.earliest_restorable_time.zip(status.latest_restorable_time).context("no base")?;
+            for time in first..=last {
+                let is_refused = check.restore_tables(Some(time), &format!("-{time}")).await?.is_none();
+                let is_reported = status.gaps.iter().any(|gap| (gap.start..=gap.end).contains(&time));
+                ensure!(is_refused == is_reported, "time={time} has is_refused={is_refused}: {status:?}");
+            }
+            ensure!(!status.gaps.is_empty(), "the backup has no gap");
+            Ok(())
+        });
+    }
+}

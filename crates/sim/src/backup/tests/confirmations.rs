@@ -101,22 +101,55 @@ fn test_confirmation_outlives_the_node_that_executed_it() {
     }
 }
 
+impl BackupCheck {
+    /// Lets the backup advance, and then rolls all disks back to their current state.
+    async fn advance_and_roll_back(&self) {
+        let mut images = Vec::new();
+        let copy_disks = || images.extend(self.simulation.get_world().machines.iter().map(|m| m.disk.create_image()));
+        self.restart_cluster(copy_disks).await;
+        self.end_interception();
+        self.sleep_seconds(90).await;
+        let roll_back = || {
+            let world = self.simulation.get_world();
+            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+        };
+        self.restart_cluster(roll_back).await;
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue 280")]
 fn test_rollback_in_the_same_directories_inherits_no_confirmation() {
     run_test(async |check| {
         check.store_pending_confirmation().await?;
-        let mut images = Vec::new();
-        let copy_disks = || images.extend(check.simulation.get_world().machines.iter().map(|m| m.disk.create_image()));
-        check.restart_cluster(copy_disks).await;
-        check.end_interception();
-        check.sleep_seconds(90).await;
-        let roll_back = || {
-            let world = check.simulation.get_world();
-            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
-        };
-        check.restart_cluster(roll_back).await;
-        ensure!(check.wait_until_archived().await?.is_unconfirmed, "known issue 280: the new history has no warning");
+        check.advance_and_roll_back().await;
+        ensure!(check.wait_until_archived().await?.is_unconfirmed, "the new history has no warning");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_rollback_of_a_paused_cluster_inherits_no_confirmation() {
+    run_test(async |check| {
+        select(pin!(check.wait_for_problem("another cluster writes")), pin!(check.extend_chain())).await;
+        select(pin!(check.sleep_seconds(15)), pin!(check.extend_chain())).await;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.advance_and_roll_back().await;
+        check.check_paused("another cluster writes").await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        ensure!(!check.wait_until_archived().await?.is_unconfirmed, "the second confirmation is discarded");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_rollback_to_the_start_of_a_backup_in_a_used_destination_is_unconfirmed() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        // Every URL names the same objects, but the cluster has no state of a backup to this one.
+        let destination = coppicedb_backup::Location { url: "other".into(), s3_access: None };
+        check.execute_request(Request::BackupStart { destination, retention_seconds: None }).await?;
+        check.advance_and_roll_back().await;
+        ensure!(check.wait_until_archived().await?.is_unconfirmed, "the new history has no warning");
         Ok(())
     });
 }

@@ -7,7 +7,7 @@ use futures::{FutureExt, future::select};
 const OTHER_MANIFEST_ID: &str = "ffffffffffffffff";
 
 impl BackupCheck {
-    fn list_manifests(&self) -> Vec<String> {
+    pub(super) fn list_manifests(&self) -> Vec<String> {
         self.host.archive.objects.borrow().keys().filter(|name| name.starts_with("manifests")).cloned().collect()
     }
 

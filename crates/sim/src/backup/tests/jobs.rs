@@ -150,10 +150,14 @@ impl BackupCheck {
 
     /// Removes a field that an earlier release lacks from the backup's state. The coordinator then starts again.
     async fn remove_state_flag(&self, name: &str) -> Result<()> {
+        self.replace_state_text(&format!(r#""{name}":true,"#), "").await
+    }
+
+    async fn replace_state_text(&self, text: &str, replacement: &str) -> Result<()> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, b"backup", &[]);
         let item = self.simulation.read_items([key]).await.and_then(|mut items| items.pop()?);
         let content = item.as_ref().and_then(|item| item.get_attribute("content")?.as_str()).context("no state")?;
-        self.store_state(JOB_TABLE_NAME, "backup", &content.replace(&format!(r#""{name}":true,"#), "")).await
+        self.store_state(JOB_TABLE_NAME, "backup", &content.replace(text, replacement)).await
     }
 
     async fn store_state(&self, table_name: &str, name: &str, content: &str) -> Result<()> {
@@ -512,5 +516,68 @@ fn test_import_verifies_the_checksums_of_its_manifests() {
             objects.extend(exported_objects.get(&name).map(|content| (name, content.clone())));
         }
         Ok(())
+    });
+}
+
+#[test]
+fn test_fast_clock_does_not_expire_the_lease_of_a_running_restore() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        check.delay_data_reads(60);
+        check.start_restore(time, "-copy").await?;
+        check.sleep_seconds(5).await;
+        check.host.set_clock_errors(2 * 86_400, 2 * 86_400);
+        check.host.agreed_lead_seconds.set(2 * 86_400);
+        check.start_backup(10).await?;
+        check.wait_for_backup(|status| status.earliest_restorable_time > time).await?;
+        check.wait_for_job().await?;
+        check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await
+    });
+}
+
+#[test]
+fn test_object_that_a_task_writes_after_the_failure_of_its_job_is_deleted() {
+    run_test(async |check| {
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..120 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        check.wait_until_archived().await?;
+        let has_upload = Cell::new(false);
+        check.intercept_requests(move |method, name| match method == "PUT" && name.starts_with("temporary") {
+            true if has_upload.replace(true) => Err(BackupError::Permanent("the test's refusal".into())),
+            true => Ok(Duration::from_secs(40)),
+            false => Ok(Duration::ZERO),
+        });
+        check.start_restore(None, "-copy").await?;
+        ensure!(check.wait_for_job().await.is_err(), "the restore has succeeded");
+        check.sleep_seconds(40).await;
+        check.check_job_objects_deleted().await
+    });
+}
+
+#[test]
+fn test_objects_of_another_clusters_job_are_deleted_once_it_stops_renewing_its_lease() {
+    run_test(async |check| {
+        let objects = &check.host.archive.objects;
+        let marker_name = objects.borrow().keys().find(|name| name.starts_with("backups")).cloned();
+        let directory = marker_name.context("the backup has no marker")?.replace("backups", "leases");
+        let temporary_name = format!("temporary/{:016x}/{:016x}", 7, 1);
+        objects.borrow_mut().insert(temporary_name.clone(), "".into());
+        // A process that is killed during an upload to a directory leaves such a file.
+        objects.borrow_mut().insert(format!("{temporary_name}#1"), "".into());
+        check.start_backup(10).await?;
+        for lease_id in 0..2 {
+            // The other cluster's clock is slow, so its leases have the expiry time 1.
+            let name = format!("{directory}/{:012}-1-{lease_id:016x}-temporary-{:016x}", 1_000_000, 7);
+            objects.borrow_mut().insert(name, "".into());
+            check.sleep_seconds(120).await;
+            ensure!(objects.borrow().contains_key(&temporary_name), "the object of lease_id={lease_id} is deleted");
+            // The lease has one minute left.
+            check.replace_state_text(r#""unrenewed_ms":"#, r#""unrenewed_ms":86340000,"ignored":"#).await?;
+        }
+        check.sleep_seconds(120).await;
+        check.check_job_objects_deleted().await
     });
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use coppicedb_protocol::{BACKUP_TABLE_NAME, JOB_TABLE_NAME};
+use std::{cell::Cell, rc::Rc};
 
 impl BackupCheck {
     /// Restarts the backup until two machines hold the quorum of its log of points, and no replica of its state or of
@@ -67,7 +68,70 @@ fn test_rounds_continue_while_the_log_of_points_has_no_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 239")]
 fn test_group_without_a_quorum_does_not_delay_the_uploads_of_the_others() {
-    check_manifest_is_written(10, false, "known issue 239");
+    check_manifest_is_written(10, false, "bug 239");
+}
+
+#[test]
+fn test_group_that_loses_its_quorum_during_its_upload_does_not_delay_the_others() {
+    run_test_with_profile(
+        TEST_TIMEOUT,
+        |profile| profile.machine_count = 9,
+        async |check| {
+            let machines = check.find_separate_point_log_quorum().await?;
+            let group_id = check.find_table(BACKUP_TABLE_NAME).await?.context("no backup runs")?.root_group_id;
+            let mut table = check.find_table(TABLE_NAME).await?.context("the table is missing")?;
+            while table.root_group_id != group_id {
+                let name = format!("orders{}", table.id.0);
+                check.simulation.create_table(&name).await?;
+                table = check.find_table(&name).await?.context("the table is missing")?;
+            }
+            check.wait_until_archived().await?;
+            let is_uploading = Rc::new(Cell::new(false));
+            let has_started = Rc::clone(&is_uploading);
+            check.intercept_requests(move |_, name| {
+                has_started.update(|has_started| has_started || name.contains("-log-"));
+                Ok(if name.contains("-log-") { TEST_TIMEOUT } else { Duration::ZERO })
+            });
+            check.simulation.write_item(ItemAddress::new(table.id, 1, 0).build_put(0, 0, None)).await?;
+            while !is_uploading.get() {
+                check.simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            check.end_interception();
+            machines.iter().for_each(|&index| check.simulation.get_world().stop_process(index, Termination::Crash));
+            let manifest_count = check.list_manifests().len();
+            let time = check.pass_second().await;
+            check.sleep_seconds(18).await;
+            ensure!(check.list_manifests().len() > manifest_count, "the round still waits for the upload");
+
+            machines.iter().for_each(|&index| check.simulation.get_world().start_process(index));
+            check.wait_until_archived().await?;
+            check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
+            check.check_items(&format!("{}-copy", table.name), &[1]).await
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue 239")]
+fn test_uploads_continue_while_the_state_of_the_backup_has_no_quorum() {
+    run_test_with_profile(
+        TEST_TIMEOUT,
+        |profile| profile.machine_count = 9,
+        async |check| {
+            let group_id = check.find_table(JOB_TABLE_NAME).await?.context("no backup runs")?.root_group_id;
+            let map = check.simulation.get_map().context("a node is down")?;
+            let mut members = map.groups[&group_id].members.to_vec();
+            members.sort_by_key(|id| map.groups[&GroupId::CONTROLLER].members.contains(id));
+            for &id in &members[..2] {
+                let machine = check.simulation.get_world().find_machine(id).context("a member has no machine")?;
+                check.simulation.get_world().stop_process(machine, Termination::Crash);
+            }
+            check.sleep_seconds(20).await;
+            let manifest_count = check.list_manifests().len();
+            check.sleep_seconds(120).await;
+            ensure!(check.list_manifests().len() > manifest_count, "known issue 239: no round has ended");
+            Ok(())
+        },
+    );
 }
