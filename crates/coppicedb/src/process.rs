@@ -13,6 +13,7 @@ const BACKGROUND_NICE_VALUE: i32 = 5;
 const BACKGROUND_TIME_SLICE: Duration = Duration::from_millis(4);
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(200);
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
+const STOP_SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
 
 /// Makes a panic on any thread end the process, so that no node lives on without one of its threads.
 pub fn install_panic_hook() {
@@ -107,8 +108,17 @@ pub fn get_memory_limit_bytes() -> u64 {
 /// Returns a flag that SIGINT and SIGTERM set.
 pub fn register_stop_flag() -> io::Result<Arc<AtomicBool>> {
     let flag = Arc::default();
-    for signal in [SIGINT, SIGTERM] {
+    for signal in STOP_SIGNALS {
         signal_hook::flag::register(signal, Arc::clone(&flag))?;
+    }
+    Ok(flag)
+}
+
+/// Returns a flag that is set. Until it is cleared, SIGINT and SIGTERM end the process at once with status 0.
+pub fn register_immediate_exit() -> io::Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(true));
+    for signal in STOP_SIGNALS {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::clone(&flag))?;
     }
     Ok(flag)
 }

@@ -35,7 +35,7 @@ mod waits;
 
 use crate::affinity::{leave_reserved_cpu, reserve_cpus};
 use crate::options::{NodeAddresses, NodeOptions};
-use crate::process::lower_thread_priority;
+use crate::process::{lower_thread_priority, register_immediate_exit};
 use anyhow::{Context, Result};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
@@ -48,12 +48,13 @@ use shard_directories::{count_stored_shards, get_shard_directory};
 use shard_thread::{ShardThread, StartedShard};
 use shared::{CoreInput, SharedState};
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, sync::Arc, thread};
 use storage_threads::StorageThreads;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, LocalRuntime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -70,6 +71,7 @@ const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 /// Runs a node until a signal or a failure. The caller then ends the process without waiting for its threads, which
 /// loses nothing: whatever was acknowledged is already durable.
 pub fn run_node(options: &NodeOptions) -> Result<()> {
+    let should_exit_immediately = register_immediate_exit()?;
     let addresses = options.resolve_addresses()?;
     let credentials = options.shared.credentials_file.as_deref().map(keys::load_credentials).transpose()?;
     let cluster_key = keys::load_cluster_key(&options.shared)?;
@@ -145,6 +147,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         advertised_address::check_address(&address_check, &addresses.advertise, advertised_address::STARTUP_TIMEOUT)
             .await?;
         let first_shard = start_shards(threads).await?;
+        let (terminate, interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        should_exit_immediately.store(false, Ordering::SeqCst);
         tokio::spawn(peer_acceptor.accept_peers(listen_on_socket("--peer-listen", peer_socket)?)?);
         let acceptor = Acceptor::new(
             listen_on_socket("--listen", api_socket)?,
@@ -173,7 +177,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             tokio::spawn(keys::reload_credentials(store));
         }
         tokio::select! {
-            result = serve_until_signal(acceptor, &shared) => result,
+            result = serve_until_signal(acceptor, &shared, terminate, interrupt) => result,
             error = advertised_address::monitor_address(&address_check, &addresses.advertise) => Err(error),
             Some(error) = failures.recv() => {
                 Err(error).context("the node failed; started again, it recovers from its log or its peers")
@@ -216,9 +220,12 @@ async fn start_shards(mut threads: Vec<ShardThread>) -> Result<StartedShard> {
 }
 
 /// Accepts connections until a signal, and then shuts down. After SIGTERM, it also hands off leadership.
-async fn serve_until_signal(acceptor: Acceptor, shared: &SharedState) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+async fn serve_until_signal(
+    acceptor: Acceptor,
+    shared: &SharedState,
+    mut terminate: Signal,
+    mut interrupt: Signal,
+) -> Result<()> {
     let should_hand_off = tokio::select! {
         () = acceptor.accept_connections() => false,
         _ = terminate.recv() => true,

@@ -2,10 +2,10 @@
 
 use crate::bank::Bank;
 use crate::client::{Client, send_get};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::{fs, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
 /// Returns the index of the node that leads the most leaves.
 fn find_busiest_leader(cluster: &Cluster) -> usize {
@@ -159,4 +159,17 @@ fn test_lost_quorum_is_reported_in_status_log_and_metrics() {
 
     cluster.restart_node(1);
     wait_until("every group is available", || cluster.fetch_metric(0, "coppice_unavailable_groups") == 0.0);
+}
+
+#[test]
+fn test_stop_signal_during_the_start_exits_with_success() {
+    let sandbox = Sandbox::new();
+    let key_path = sandbox.get_path("cluster.key");
+    assert!(Command::new("mkfifo").arg("--mode=600").arg(&key_path).status().unwrap().success());
+    for signal in [Signal::TERM, Signal::INT] {
+        let mut node = sandbox.spawn_node(0, "--cluster-key-file cluster.key");
+        // This returns once the node has opened the FIFO, whose read then blocks its start.
+        let _writer = fs::File::options().write(true).open(&key_path).unwrap();
+        assert_eq!(node.signal_and_wait(signal).code(), Some(0), "signal={signal:?}");
+    }
 }
