@@ -75,7 +75,11 @@ struct DiscoveryAttempt {
 }
 
 fn create_membership_error(address: &str) -> AdminError {
-    AdminError::Refused(format!("the node at {address} is already in a cluster; other nodes join it without init"))
+    AdminError::Refused(format!(
+        "the node at {address} is already in a cluster; other nodes join it without init while it has a quorum; if that \
+         cluster is lost, stop its remaining nodes, gateway-only ones too, and repeat init after {} s",
+        RESERVATION_TIMEOUT.as_secs()
+    ))
 }
 
 fn get_unexpired(entry: &Option<(PeerAddress, MonotonicTime)>, now: MonotonicTime) -> Option<&PeerAddress> {

@@ -84,3 +84,16 @@ fn test_emptied_majority_of_the_join_addresses_refuses_init() {
     (0..2).for_each(|index| cluster.wipe_node(index));
     assert!(cluster.run_admin(0, AdminRequest::Init).is_err());
 }
+
+#[test]
+fn test_init_beside_the_gateway_of_a_lost_cluster_names_the_remedy() {
+    let mut cluster = Cluster::start(1, 4);
+    cluster.nodes[3].config.node.is_gateway_only = true;
+    cluster.wipe_node(3);
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    (0..3).for_each(|index| cluster.stop_node(index));
+    cluster.run_for(10 * SECOND);
+    (0..3).for_each(|index| cluster.wipe_node(index));
+    let Err(AdminError::Refused(message)) = cluster.run_admin(0, AdminRequest::Init) else { panic!() };
+    assert!(message.contains(&*format_address(3)) && message.contains("stop its remaining nodes"), "{message}");
+}
