@@ -1,27 +1,29 @@
-# Bug 279: a gateway's map outlived a rollback and purged live tables
+# Bug 279: a map that outlived a rollback purged live tables
 
-**Found by** the independent test of the operator's tools. All data nodes returned to one cold snapshot, and clients wrote again. A gateway-only node then started on its own directory.
+**Found by** the independent test of the operator's tools. All data nodes returned to one cold snapshot, and clients wrote again. A gateway-only node, or a data node that had joined after the snapshot, then started on its own directory.
 A table that the abandoned history had deleted was purged with its new writes, as was a new table that reused such a table's id. Or the name of an abandoned table returned a new table's items.
 
 **Cause.** A node adopted any map of its cluster with a higher version, from any peer. Versions order the maps of one history only. The same holds for the generations of routes.
 
 **Fix.**
-- Members pull neither the map nor routes from a gateway-only node. Its envelopes name its role, because the receiver's map may lack its record.
-- A restarted gateway requests the whole map, and adopts it whatever its version. It uses the stored one until then, so it still starts while the controller has no quorum.
-- An added shard does the same with the map of shard 0. At first it waited for the controller, which the independent test of this fix found as a regression.
+- Each leader of the controller first writes an epoch with a random id into the map. A version with its epoch identifies a history.
+- Reports, watches and pulls carry both. The controller answers a position of another history with its whole map, which replaces the node's whatever its version. The node discards its routes and its pending removals.
+- A node refuses a peer's map that contradicts its own epoch, unless it is a gateway that does not reach the controller.
+- A snapshot's map is an ancestor of the abandoned one, so a restored node can still adopt that. Until the controller has answered a process, its map is therefore unconfirmed: it purges nothing, logs no deletion, starts or ends no backup's log, and pulls no routes.
+- Members pull neither the map nor routes from a gateway-only node, except the only data node of a cluster.
 - The API threads drop their cached tables also if the new map has the old one's version.
 
-**Cost.** Each shard of a gateway fetches one whole map at its start. An agent's envelope in frames of version 7 has one more byte, and a turn takes one more uncontended lock. Nothing stored changes.
+The first fix had only the last two, and let a restarted gateway replace its stored map with the first whole one. A duplicate answer could end that wait early. Epochs have replaced it.
+
+**Cost.** Each election of the controller writes one more version, and the map has up to 64 more records, in formats of version 7. While the controller has no quorum, a restarted node frees no deleted table and learns routes only from redirects.
 Above 32 nodes, a node that hears only from gateways learns of a change at its next report.
 
-**Still open.** A map does not name its history, so after a rollback:
-- A data node that was not rolled back, such as one that joined after the snapshot, spreads its map, which purges tables.
-- So does a gateway if the cluster has one data node. That node must pull from it, since a gateway can be the only peer that knows of a growth.
-- A gateway uses the abandoned map for its own clients until it is restarted and has received the map, so it can miss a table or use another table's id. Until that restart, it also gives the map to a new node that joins through it.
-- A restarted gateway serves nothing if its map names only members of the controller that joined after the snapshot.
-- A gateway still forwards a `remove-node` that the abandoned controller had not committed. This follows from the code and has no test.
+**Still open.** Only the controller knows which history is current, and nodes must serve without it.
+- Until the controller answers it, a node uses an abandoned map for its clients, so it can miss a table or use another table's id. So does a restored node that has pulled that map.
+- A node whose map names only members of the controller that joined after the snapshot may never get that answer.
+- The logs of a data node that joined after the snapshot are [bug 293](7293-abandoned-log-wins-an-election.md).
 
 The safe procedure is to stop all nodes, and to empty the directory of every gateway and of every node without a snapshot, before any node starts.
 
-**Tests.** `crates/node/tests/cluster/rollbacks.rs` has four tests of the fix, and an expected failure for each of the first three open cases.
+**Tests.** `crates/node/tests/cluster/rollbacks.rs`, in which `test_gateway_has_no_abandoned_map_while_the_controller_is_down` is expected to fail.
 `test_map_with_other_tables_is_published_at_an_equal_version` covers the API threads.

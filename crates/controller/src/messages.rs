@@ -4,8 +4,8 @@ use crate::agent::{ClusterSummary, Conflict};
 use crate::versioned_map::MapDelta;
 use crate::{DiskSpace, HostedReplica, LedGroup, ThreadUsage};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, NodeId, NodeRecord,
-    PeerAddress, decode, encode,
+    CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, MapPosition, NodeId,
+    NodeRecord, PeerAddress, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -14,7 +14,9 @@ use std::{collections::BTreeSet, time::Duration};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub node: NodeRecord,
-    pub map_version: u64,
+    pub map_position: MapPosition,
+    /// Identifies the history in which the node got its replicas and `removed_nodes`.
+    pub membership_position: MapPosition,
     pub disk: DiskSpace,
     pub usage: ThreadUsage,
     pub groups: Vec<LedGroup>,
@@ -26,7 +28,7 @@ pub(crate) struct Report {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub node_id: NodeId,
-    pub map_version: u64,
+    pub map_position: MapPosition,
     pub is_fully_replicated: bool,
 }
 
@@ -56,6 +58,7 @@ pub fn encode_catalog_request(request: CatalogRequest) -> GroupRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Update {
+    pub map_position: MapPosition,
     pub delta: Option<MapDelta>,
     /// Groups for the receiver to create. Each id occurs in at most one update ever.
     pub created_groups: Vec<GroupId>,
@@ -108,7 +111,7 @@ pub(crate) enum PeerMessage {
         needs_reply: bool,
     },
     PullMap {
-        known_version: u64,
+        known_position: MapPosition,
     },
     Map(MapDelta),
     Query {

@@ -5,8 +5,8 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, ClusterSettings, GroupId, GroupRecord, NodeId, NodeRecord, NodeState, PeerAddress, RefusedTries,
-    RequestDate, TableRecord,
+    ClusterMap, ClusterSettings, GroupId, GroupRecord, MapEpochs, MapPosition, NodeId, NodeRecord, NodeState,
+    PeerAddress, RefusedTries, RequestDate, TableRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,7 @@ pub(crate) enum RecordKey {
     DeletedTable(TableId),
     ReplicaCount,
     RefusedTries(TableId),
+    Epoch(u64),
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -40,6 +41,8 @@ pub(crate) enum Record {
     /// It is only decoded.
     Version6RefusalDate(TableId, Option<RequestDate>),
     RefusedTries(TableId, Option<RefusedTries>),
+    /// The first version of an epoch, and its id.
+    Epoch(u64, Option<u64>),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -82,6 +85,7 @@ impl Record {
             RecordKey::DeletedTable(id) => Self::DeletedTable(id, map.deleted_tables.get(&id).cloned()),
             RecordKey::RefusedTries(id) => Self::RefusedTries(id, map.refused_tries.get(&id).cloned()),
             RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
+            RecordKey::Epoch(version) => Self::Epoch(version, map.epochs.0.get(&version).copied()),
         }
     }
 
@@ -93,6 +97,7 @@ impl Record {
             Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
             Self::RefusedTries(id, _) | Self::Version6RefusalDate(id, _) => RecordKey::RefusedTries(*id),
             Self::ReplicaCount(_) => RecordKey::ReplicaCount,
+            Self::Epoch(version, _) => RecordKey::Epoch(*version),
         }
     }
 
@@ -116,6 +121,7 @@ impl Record {
                 write_entry(&mut map.refused_tries, id, date.map(RefusedTries::from_latest_date))
             }
             Self::RefusedTries(id, tries) => write_entry(&mut map.refused_tries, id, tries),
+            Self::Epoch(version, id) => write_entry(&mut map.epochs.0, version, id),
             Self::ReplicaCount(count) => {
                 map.replica_count = count;
                 false
@@ -130,7 +136,9 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let tables = map.tables.keys().copied().map(RecordKey::Table);
     let deleted_tables = map.deleted_tables.keys().copied().map(RecordKey::DeletedTable);
     let refused_tries = map.refused_tries.keys().copied().map(RecordKey::RefusedTries);
-    nodes.chain(groups).chain(tables).chain(deleted_tables).chain(refused_tries).chain([RecordKey::ReplicaCount])
+    let epochs = map.epochs.0.keys().copied().map(RecordKey::Epoch);
+    let table_keys = tables.chain(deleted_tables).chain(refused_tries);
+    nodes.chain(groups).chain(table_keys).chain(epochs).chain([RecordKey::ReplicaCount])
 }
 
 /// The fields of the map that are not records. Every delta has them.
@@ -151,6 +159,17 @@ pub(crate) struct MapDelta {
     pub base_version: u64,
     pub header: MapHeader,
     pub records: Vec<(u64, Record)>,
+}
+
+impl MapDelta {
+    /// Returns the epochs from `base_version` on, for a result of [`VersionedMap::build_delta_since`].
+    pub fn collect_epochs(&self) -> MapEpochs {
+        let epochs = self.records.iter().filter_map(|(_, record)| match *record {
+            Record::Epoch(version, id) => Some((version, id?)),
+            _ => None,
+        });
+        MapEpochs(epochs.collect())
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -200,6 +219,15 @@ impl VersionedMap {
         let changes = self.changes.range((base_version.saturating_add(1), RecordKey::Node(NodeId(0)))..);
         let records = changes.map(|&(version, key)| (version, Record::from_map(&self.map, key))).collect();
         MapDelta { base_version, header: self.build_header(), records }
+    }
+
+    /// Returns what a copy at `position` lacks, with the epoch of `position`. That is the whole map unless this map
+    /// descends from it.
+    pub fn build_delta_since(&self, position: MapPosition) -> MapDelta {
+        let mut delta = self.build_delta(if self.map.descends_from(position) { position.version } else { 0 });
+        let base_epoch = self.map.epochs.find_epoch(delta.base_version);
+        delta.records.extend(base_epoch.map(|(version, id)| (version, Record::Epoch(version, Some(id)))));
+        delta
     }
 
     /// Returns whether `delta` belongs to this cluster, is newer than this map and leaves no gap.

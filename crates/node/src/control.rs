@@ -112,6 +112,10 @@ impl Node {
     }
 
     pub(crate) fn apply_map(&mut self, map: Arc<ClusterMap>) {
+        let previous_position = self.map.get_position();
+        if previous_position.epoch_id.is_some() && !map.descends_from(previous_position) {
+            self.router.clear_routes();
+        }
         self.router.apply_map(&map, self.now);
         self.recreated_tables.apply_map(&map, self.now);
         self.peers.network.apply_map(map.clone());

@@ -111,7 +111,7 @@ impl ChangeLog {
 
     /// Returns the epoch of the backup that runs according to `map`, once for each version of the map.
     pub fn find_backup_epoch(&mut self, map: &ClusterMap) -> Option<TableId> {
-        if self.checked_map_version == map.version {
+        if self.checked_map_version == map.version || map.is_unconfirmed {
             return None;
         }
         self.checked_map_version = map.version;
@@ -135,7 +135,7 @@ impl ChangeLog {
             has_changed = true;
         }
         if has_changed {
-            state.settings.loaded_table_ids.retain(|&id| !map.is_table_deleted(id));
+            state.settings.loaded_table_ids.retain(|&id| map.is_unconfirmed || !map.is_table_deleted(id));
             self.save(store);
         }
         has_changed
@@ -153,7 +153,7 @@ impl ChangeLog {
         let is_stalled = Duration::from_millis(elapsed_ms.saturating_sub(archived_ms)) >= ARCHIVING_TIMEOUT;
         let state = &mut self.state;
         let size_bytes = state.end.logged_bytes - state.freed_bytes;
-        if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) {
+        if state.settings.epoch.is_some_and(|epoch| map.is_table_dropped(epoch)) && !map.is_unconfirmed {
             state.is_logging = false;
         } else if size_bytes > self.max_size_bytes
             || (size_bytes > MAX_UNSAVED_BYTES && is_stalled && store.is_disk_full())

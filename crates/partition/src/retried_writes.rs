@@ -86,6 +86,9 @@ impl RetriedWrites {
     }
 
     fn delete_obsolete_dates(&mut self, context: &mut LeaderContext<'_>) {
+        if context.map.is_unconfirmed {
+            return;
+        }
         for (table_id, _) in RecordKind::WriteDate.load_records::<(TableId, RequestDate)>(context.store) {
             if context.map.is_table_deleted(table_id) && !context.map.deleted_tables.contains_key(&table_id) {
                 RecordKind::WriteDate.delete_record(context.store, &encode(&table_id));

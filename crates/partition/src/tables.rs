@@ -27,6 +27,9 @@ impl PartitionLeader {
 
     pub(crate) fn drop_deleted_tables(&mut self, context: &mut LeaderContext<'_>) {
         let map = context.map;
+        if map.is_unconfirmed {
+            return;
+        }
         if map.drop_version > self.state.get_drop_version() {
             self.state.set_drop_version(context, map.drop_version);
         }

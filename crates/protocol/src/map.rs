@@ -178,6 +178,11 @@ pub struct ClusterMap {
     pub cluster_id: u64,
     /// Grows with every change. It is 0 until the node has joined a cluster.
     pub version: u64,
+    /// The history to which `version` belongs.
+    pub epochs: crate::MapEpochs,
+    /// The controller has not confirmed this copy's history to this process, so a rollback may have abandoned it.
+    /// No data may be deleted because of such a map.
+    pub is_unconfirmed: bool,
     /// The version that last marked a table as deleting.
     pub drop_version: u64,
     /// Every lower table id was assigned, so one that is not in `tables` is deleted.

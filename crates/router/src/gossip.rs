@@ -58,6 +58,10 @@ impl Gossip {
         }
     }
 
+    pub fn clear_sources(&mut self) {
+        self.sources.clear();
+    }
+
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         self.sources.iter().map(|source| source.due).min()
     }

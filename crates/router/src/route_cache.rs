@@ -145,7 +145,7 @@ impl RouteCache {
         (routes, last_sequence, changes.next().is_some())
     }
 
-    fn remove_range(&mut self, range: &KeyRange) {
+    pub(crate) fn remove_range(&mut self, range: &KeyRange) {
         for (removed, entry) in self.entries.remove_overlapping(range) {
             self.change_log.remove(&entry.sequence);
             let left = KeyRange { start: removed.start, end: range.start.clone() };

@@ -71,12 +71,12 @@ impl<B: Backend> Server<B> {
 
     async fn scan_tables(&self, outages: &GroupOutages) {
         let mut schedule = Schedule::new(Instant::now(), self.config.expiry_interval, self.config.expiry_scan_rate);
-        let mut map_version = None;
+        let mut map_position = None;
         let mut agreed_time = None;
         loop {
             let now = Instant::now();
             let map = self.backend.get_cluster_map();
-            if map_version.replace(map.version) != Some(map.version) {
+            if map_position.replace(map.get_position()) != Some(map.get_position()) {
                 let tables = map.tables.values().filter(|table| get_expiry_attribute(table).is_some());
                 // The order is random, so that frequent restarts do not always omit the same tables.
                 let choose_due_time =

@@ -8,7 +8,7 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{MonotonicTime, PeerAddress, is_same_process};
+use coppicedb_protocol::{MapPosition, MonotonicTime, PeerAddress, is_same_process};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How long the answer of a join address counts.
@@ -115,7 +115,7 @@ impl Agent {
         };
         match reason {
             Some(reason) => self.send_message(address, PeerMessage::JoinRefusal(reason.into())),
-            None => self.serve_map(address, 0),
+            None => self.serve_map(address, MapPosition::default()),
         }
     }
 }

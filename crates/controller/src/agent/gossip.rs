@@ -10,7 +10,9 @@
 use super::Agent;
 use crate::messages::PeerMessage;
 use crate::topology::{get_report_interval, list_named_nodes};
-use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, parse_shard_address};
+use coppicedb_protocol::{
+    GroupId, MapPosition, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, parse_shard_address,
+};
 use std::{collections::BTreeSet, time::Duration};
 
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -71,8 +73,8 @@ impl Agent {
 
     pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64, is_gateway: bool) {
         if version > self.get_map().version && !(is_gateway && self.has_other_data_node()) {
-            let known_version = self.copy.get_base_version();
-            self.start_pull(now, address, PeerMessage::PullMap { known_version });
+            let known_position = self.get_map().get_position();
+            self.start_pull(now, address, PeerMessage::PullMap { known_position });
         }
     }
 
@@ -86,9 +88,9 @@ impl Agent {
         }
     }
 
-    pub(super) fn serve_map(&mut self, address: PeerAddress, known_version: u64) {
-        if known_version < self.copy.get_shared_version() && self.can_admit(&address) {
-            self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta(known_version)));
+    pub(super) fn serve_map(&mut self, address: PeerAddress, known_position: MapPosition) {
+        if known_position.version < self.copy.get_shared_version() && self.can_admit(&address) {
+            self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta_since(known_position)));
         }
     }
 

@@ -3,14 +3,17 @@
 //! The published map is the controller's, amended with what must work without the controller: nodes that an operator
 //! removed, and addresses that nodes announced themselves. Amendments never enter a delta.
 //!
-//! A gateway's stored map can be from a history that a rollback of the data nodes has abandoned, so its version is not
-//! comparable. The first whole map that the gateway receives replaces it.
+//! A stored map or a peer's can be from a history that a rollback has abandoned. The controller's map then replaces it.
+//!
+//! Invariant: the published map is unconfirmed unless it descends from one that the controller has sent this process.
 
 use super::Agent;
 use crate::AgentOutput;
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
-use coppicedb_protocol::{ClusterMap, DecodeError, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode};
+use coppicedb_protocol::{
+    ClusterMap, DecodeError, MapPosition, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
@@ -34,8 +37,10 @@ pub(super) struct MapCopy {
     pub removed_nodes: BTreeSet<NodeId>,
     /// For each node that announced another address: the address in the controller's map, and the announced one.
     moved_nodes: BTreeMap<NodeId, (PeerAddress, PeerAddress)>,
-    /// The map is the one that a gateway has stored in an earlier process.
-    pub needs_replacement: bool,
+    /// The position of the controller's latest update.
+    controller_position: MapPosition,
+    /// The position of the latest update whose map has this node, or else that of the stored map.
+    pub membership_position: MapPosition,
     durable_version: u64,
     has_unwritten_changes: bool,
     unwritten_answers: Vec<PendingAnswer>,
@@ -49,6 +54,7 @@ impl MapCopy {
         let StoredCopy::Version1 { map, removed_nodes } = decode(stored)?;
         let mut copy = Self { removed_nodes, durable_version: map.header.version, ..Self::default() };
         copy.versioned.apply_delta(map);
+        copy.membership_position = copy.versioned.get_map().get_position();
         Ok(copy)
     }
 
@@ -57,17 +63,8 @@ impl MapCopy {
         self.durable_version > BOOTSTRAP_VERSION
     }
 
-    /// Returns the version after which this node requests changes. At 0 it receives the whole map.
-    pub fn get_base_version(&self) -> u64 {
-        if self.needs_replacement { 0 } else { self.published.version }
-    }
-
-    fn can_adopt(&self, delta: &MapDelta) -> bool {
-        if self.needs_replacement {
-            delta.base_version == 0 && delta.header.cluster_id == self.published.cluster_id
-        } else {
-            self.versioned.can_apply(delta)
-        }
+    fn is_unconfirmed(&self) -> bool {
+        !self.versioned.get_map().descends_from(self.controller_position)
     }
 
     /// Returns 0 without [`Self::has_controller_version`]. So when an initiator crashes with only its bootstrap map, no
@@ -99,13 +96,63 @@ impl Agent {
         self.copy.durable_version == BOOTSTRAP_VERSION && self.get_map().version == BOOTSTRAP_VERSION
     }
 
-    pub(super) fn adopt_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
-        if !self.copy.can_adopt(&delta) {
+    /// Only a gateway that does not reach the controller changes its history for a peer's. Its own map can lack every
+    /// member of the controller.
+    pub(super) fn handle_peer_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
+        let (epochs, position) = (delta.collect_epochs(), self.get_map().get_position());
+        if self.copy.versioned.can_apply(&delta) && (delta.base_version == 0 || epochs.matches_position(position)) {
+            let can_change_history =
+                self.is_in_gateway_process(&self.config.node) && !self.is_controller_reachable(now);
+            if epochs.contradicts_position(position) && !can_change_history {
+                // The pull stays unanswered, so that its repetitions back off.
+                return;
+            }
+            self.adopt_delta(now, delta);
+        }
+        self.gossip.finish_pull(now);
+    }
+
+    /// Receives the map of an update: the controller is at `position`, to which `delta` leads.
+    pub(super) fn handle_controller_delta(
+        &mut self,
+        now: MonotonicTime,
+        position: MapPosition,
+        delta: Option<MapDelta>,
+    ) {
+        self.copy.controller_position = position;
+        let map = self.get_map();
+        let is_applicable = |delta: &MapDelta| {
+            let has_base = delta.base_version == 0
+                || (delta.base_version <= map.version && delta.collect_epochs().matches_position(map.get_position()));
+            has_base && delta.header.cluster_id == map.cluster_id && !map.descends_from(position)
+        };
+        if let Some(delta) = delta.filter(is_applicable) {
+            self.adopt_delta(now, delta);
+        } else if map.is_unconfirmed != self.copy.is_unconfirmed() {
+            self.publish_map(now);
+        }
+        self.advance_membership_position(now);
+    }
+
+    /// Also discards the pending removals of an abandoned history.
+    fn advance_membership_position(&mut self, now: MonotonicTime) {
+        let copy = &mut self.copy;
+        if copy.is_unconfirmed() || !copy.published.nodes.contains_key(&self.config.node.id) {
             return;
         }
-        // An added shard's first map can be the one that shard 0 has stored.
-        let node = &self.config.node;
-        self.copy.needs_replacement = !self.is_in_cluster() && node.shard_index > 0 && node.is_gateway_only;
+        let previous_position = std::mem::replace(&mut copy.membership_position, copy.controller_position);
+        if copy.published.epochs.contradicts_position(previous_position) {
+            tracing::warn!(
+                abandoned_version = previous_position.version,
+                "the cluster was rolled back; the controller's map has replaced this node's"
+            );
+            copy.removed_nodes.clear();
+            copy.has_unwritten_changes = true;
+            self.publish_map(now);
+        }
+    }
+
+    pub(super) fn adopt_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
         if !self.is_in_cluster() {
             tracing::info!(cluster_id = format_args!("{:x}", delta.header.cluster_id), "entering a cluster");
             self.gossip.next_ping_at = self.gossip.next_ping_at.min(now + super::gossip::PING_INTERVAL);
@@ -152,6 +199,9 @@ impl Agent {
     pub(super) fn publish_map(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
         let mut map = copy.versioned.get_map().clone();
+        if copy.is_unconfirmed() {
+            Arc::make_mut(&mut map).is_unconfirmed = true;
+        }
         copy.removed_nodes.retain(|&id| !map.is_node_removed(id));
         copy.moved_nodes
             .retain(|id, (old, new)| old != new && map.nodes.get(id).is_some_and(|n| n.peer_address == *old));

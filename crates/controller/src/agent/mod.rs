@@ -87,8 +87,6 @@ impl Agent {
         };
         if has_stored_map {
             agent.publish_map(now);
-            let is_gateway = agent.is_in_gateway_process(&agent.config.node);
-            agent.copy.needs_replacement = is_gateway;
         }
         Ok(agent)
     }
@@ -234,11 +232,8 @@ impl Agent {
                 self.gossip.finish_pull(now);
                 return self.admission.log_refusal(now, &address, &reason);
             }
-            PeerMessage::PullMap { known_version } => self.serve_map(address.clone(), known_version),
-            PeerMessage::Map(delta) => {
-                self.gossip.finish_pull(now);
-                self.adopt_delta(now, delta);
-            }
+            PeerMessage::PullMap { known_position } => self.serve_map(address.clone(), known_position),
+            PeerMessage::Map(delta) => self.handle_peer_delta(now, delta),
             PeerMessage::Query { call_id, query } => {
                 let answer = match query {
                     Query::Reserve { cluster_id } => Some(self.answer_reservation(now, &address, cluster_id)),

@@ -129,7 +129,8 @@ impl Agent {
         if self.is_report_due(now, &groups) {
             let report = Report {
                 node: self.config.node.clone(),
-                map_version: self.copy.get_base_version(),
+                map_position: self.get_map().get_position(),
+                membership_position: self.copy.membership_position,
                 disk: node.get_disk_space(),
                 usage: self.reporting.usage,
                 groups: groups.clone(),
@@ -166,8 +167,8 @@ impl Agent {
     pub(super) fn start_watch(&mut self, now: MonotonicTime) {
         if self.reporting.watch_call.is_none() {
             let node_id = self.config.node.id;
-            let map_version = self.copy.get_base_version();
-            let watch = Watch { node_id, map_version, is_fully_replicated: self.is_fully_replicated(now) };
+            let map_position = self.get_map().get_position();
+            let watch = Watch { node_id, map_position, is_fully_replicated: self.is_fully_replicated(now) };
             self.reporting.watch_call = Some(self.request_update(&ControllerRequest::Watch(watch)));
         }
     }
@@ -203,12 +204,11 @@ impl Agent {
         reporting.is_available = update.is_available;
         reporting.report_interval = update.report_interval;
         reporting.frequent_report_load = update.frequent_report_load;
-        if is_watch {
+        // A deposed leader answers every watch of a later epoch at once.
+        if is_watch && update.map_position.version >= self.copy.published.version {
             reporting.next_poll_at = now;
         }
-        if let Some(delta) = update.delta {
-            self.adopt_delta(now, delta);
-        }
+        self.handle_controller_delta(now, update.map_position, update.delta);
         self.send_invitations(now);
         for group_id in update.created_groups {
             self.outputs.push(AgentOutput::CreateGroup(group_id));

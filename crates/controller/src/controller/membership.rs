@@ -40,9 +40,12 @@ impl Controller {
         if previous.is_some_and(|node| node.state == NodeState::Removed) {
             return;
         }
+        let has_outlived_rollback = self.state.get_map().epochs.contradicts_position(report.membership_position);
         // A shard is drained or removed together with its shard 0.
         let state = match self.state.get_map().nodes.get(&report.node.process_id).map(|node| node.state) {
             Some(state @ (NodeState::Draining | NodeState::Removed)) => state,
+            // The node joined in an abandoned history, whose logs could win an election.
+            None if has_outlived_rollback && !report.node.is_gateway_only => NodeState::Removed,
             _ => NodeState::Up,
         };
         let node = NodeRecord { state, ..report.node };
@@ -66,6 +69,9 @@ impl Controller {
         let observation =
             NodeObservation { reported_at: now, disk: report.disk, usage: report.usage, degraded_at, is_lost: false };
         self.observations.nodes.insert(node_id, observation);
+        if has_outlived_rollback {
+            return;
+        }
         for removed_id in report.removed_nodes {
             self.state.set_node_state(removed_id, NodeState::Removed);
         }

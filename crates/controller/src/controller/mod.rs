@@ -20,7 +20,7 @@ use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     GroupError, GroupId, GroupLeader, GroupRecord, GroupRequest, GroupResponse, GroupResult, LeaderContext,
-    LeaderOutput, MonotonicTime, NodeId, RequestId, Term, decode, encode,
+    LeaderOutput, MapPosition, MonotonicTime, NodeId, RequestId, Term, decode, encode,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
@@ -63,7 +63,8 @@ impl Controller {
     /// Reads the controller's state. The first leader finds an empty store, and takes the map of its bootstrapping
     /// node.
     pub fn load(context: &mut LeaderContext<'_>) -> Self {
-        let state = MapState::load(context.store, context.map);
+        let mut state = MapState::load(context.store, context.map);
+        state.start_epoch(context);
         Self {
             deletion_times: state.get_map().deleted_tables.keys().map(|&table_id| (context.now, table_id)).collect(),
             state,
@@ -141,7 +142,7 @@ impl Controller {
     }
 
     fn has_update(&self, watch: &Watch) -> bool {
-        watch.map_version < self.state.get_map().version
+        watch.map_position != self.state.get_map().get_position()
             || watch.is_fully_replicated != self.is_settled()
             || self.unsent_creations.contains_key(&watch.node_id)
     }
@@ -151,7 +152,7 @@ impl Controller {
         context: &mut LeaderContext<'_>,
         request_id: RequestId,
         node_id: NodeId,
-        map_version: u64,
+        known_position: MapPosition,
     ) {
         let map = self.state.get_map();
         let mut report_interval = get_report_interval(map);
@@ -163,7 +164,9 @@ impl Controller {
             self.awaited_nodes.remove(&node_id);
         }
         let update = Update {
-            delta: (map_version < map.version).then(|| self.state.get_written().build_delta(map_version)),
+            map_position: map.get_position(),
+            delta: (known_position != map.get_position())
+                .then(|| self.state.get_written().build_delta_since(known_position)),
             created_groups: self.unsent_creations.remove(&node_id).unwrap_or_default(),
             is_fully_replicated: self.is_settled(),
             is_available: self.is_available,
@@ -177,7 +180,7 @@ impl Controller {
     fn answer_watches(&mut self, context: &mut LeaderContext<'_>) {
         for (expires_at, request_id, watch) in std::mem::take(&mut self.watches) {
             if context.now >= expires_at || self.has_update(&watch) {
-                self.send_update(context, request_id, watch.node_id, watch.map_version);
+                self.send_update(context, request_id, watch.node_id, watch.map_position);
             } else {
                 self.watches.push_back((expires_at, request_id, watch));
             }
@@ -211,12 +214,12 @@ impl GroupLeader for Controller {
         match request {
             Some(ControllerRequest::Report(report)) => {
                 let node_id = report.node.id;
-                let map_version = report.map_version;
+                let map_position = report.map_position;
                 self.apply_report(context.now, report);
-                self.send_update(context, request_id, node_id, map_version);
+                self.send_update(context, request_id, node_id, map_position);
             }
             Some(ControllerRequest::Watch(watch)) if self.has_update(&watch) => {
-                self.send_update(context, request_id, watch.node_id, watch.map_version);
+                self.send_update(context, request_id, watch.node_id, watch.map_position);
             }
             Some(ControllerRequest::Watch(watch)) => {
                 self.watches.push_back((context.now + LONG_POLL_TIMEOUT, request_id, watch))

@@ -18,6 +18,7 @@ const HEADER_COLUMN: Column = Column(0);
 const HEADER_KEY: Key = Key::from_short_slice(b"header");
 /// Each record and tombstone with its version.
 const RECORD_COLUMN: Column = Column(1);
+const MAX_EPOCH_COUNT: usize = 64;
 
 pub(super) struct MapState {
     /// The latest written version, with the pending changes.
@@ -95,6 +96,15 @@ impl MapState {
 
     pub fn has_pending_changes(&self) -> bool {
         !self.pending_keys.is_empty()
+    }
+
+    /// Writes the first version of a new leader.
+    pub fn start_epoch(&mut self, context: &mut LeaderContext<'_>) {
+        if let Some(&oldest_version) = self.map.epochs.0.keys().nth_back(MAX_EPOCH_COUNT - 1) {
+            self.put_record(Record::Epoch(oldest_version, None));
+        }
+        self.put_record(Record::Epoch(self.map.version + 1, Some(context.rng.u64(..))));
+        self.write_version(context);
     }
 
     /// Makes the pending changes the next version.

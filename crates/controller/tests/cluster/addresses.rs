@@ -95,5 +95,6 @@ fn test_gateway_that_has_left_the_map_finds_moved_nodes_through_its_join_address
     cluster.is_controller_stopped = true;
     cluster.nodes[3].config.join_addresses = vec![format_address(11)];
     cluster.start_node(3);
-    cluster.run_until(5 * SECOND, |cluster| cluster.get_agent(3).get_map() == cluster.get_agent(0).get_map());
+    let expected_map = ClusterMap { is_unconfirmed: true, ..ClusterMap::clone(cluster.get_agent(0).get_map()) };
+    cluster.run_until(5 * SECOND, |cluster| **cluster.get_agent(3).get_map() == expected_map);
 }

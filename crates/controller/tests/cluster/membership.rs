@@ -88,12 +88,12 @@ fn test_controller_outage_and_full_restart_change_nothing() {
     let mut cluster = Cluster::bootstrap_nodes(5, 5);
     create_table(&mut cluster, "inventory");
     cluster.run_for(5 * SECOND);
-    let expected_map = cluster.get_agent(0).get_map().clone();
+    let expected_map = ClusterMap { is_unconfirmed: true, ..ClusterMap::clone(cluster.get_agent(0).get_map()) };
     cluster.is_controller_stopped = true;
     for index in 0..5 {
         cluster.stop_node(index);
         cluster.start_node(index);
-        assert_eq!(*cluster.get_agent(index).get_map(), expected_map);
+        assert_eq!(**cluster.get_agent(index).get_map(), expected_map);
     }
     cluster.run_for(60 * SECOND);
     let health = cluster.get_agent(2).get_health(cluster.now);

@@ -127,7 +127,7 @@ impl ShardState {
         if Arc::ptr_eq(map, &checked_map) {
             return;
         }
-        if map.version != checked_map.version || map.tables != checked_map.tables {
+        if map.get_position() != checked_map.get_position() || map.tables != checked_map.tables {
             *self.map.lock().expect("a panic ends the process") = Arc::clone(map);
             self.map_version.fetch_add(1, Ordering::Release);
         }

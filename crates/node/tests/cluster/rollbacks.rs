@@ -107,33 +107,139 @@ fn test_running_gateway_does_not_spread_its_routes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 279")]
 fn test_running_gateway_serves_a_table_whose_deletion_was_rolled_back() {
     let (mut cluster, table) = create_cluster_with_gateway(3);
     roll_back_nodes(&mut cluster, 3, delete_table);
-    assert!(can_read_items(&mut cluster, &table, EXTRA_INDEX), "known issue 279");
+    assert!(can_read_items(&mut cluster, &table, EXTRA_INDEX));
+}
+
+#[test]
+fn test_gateway_discards_a_removal_of_the_abandoned_history() {
+    let (mut cluster, _) = create_cluster_with_gateway(3);
+    let node_id = cluster.get_node(2).get_node_id();
+    roll_back_nodes(&mut cluster, 3, |cluster| {
+        delete_table(cluster);
+        (1..3).for_each(|index| cluster.crash_node(index));
+        cluster.advance_time(10 * SECOND);
+        cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+        assert!(cluster.get_node(EXTRA_INDEX).get_map().is_node_removed(node_id));
+    });
+    assert!(cluster.iterate_nodes().all(|(_, node)| !node.get_map().is_node_removed(node_id)));
+}
+
+/// Adds a data node and calls `change_cluster`. Then stops that node, and rolls the others back.
+fn abandon_data_node(cluster: &mut Cluster, change_cluster: impl FnOnce(&mut Cluster)) {
+    roll_back_nodes(cluster, 3, |cluster| {
+        cluster.add_node();
+        cluster.advance_time(20 * SECOND);
+        cluster.wait_for_replication();
+        change_cluster(cluster);
+        cluster.crash_node(EXTRA_INDEX);
+    });
+}
+
+fn restart_nodes_in_turn(cluster: &mut Cluster) {
+    for index in 0..3 {
+        cluster.crash_node(index);
+        cluster.advance_time(3 * SECOND);
+        cluster.start_node(index);
+        cluster.advance_time(5 * SECOND);
+    }
+}
+
+#[test]
+fn test_data_node_that_joined_after_the_snapshot_purges_no_table() {
+    let (mut cluster, table) = create_cluster(1);
+    abandon_data_node(&mut cluster, delete_table);
+    table.put_items(&mut cluster, 0, 0..ITEM_COUNT, 1);
+    cluster.start_node(EXTRA_INDEX);
+    for _ in 0..5_000 {
+        cluster.advance_time(Duration::from_millis(1));
+        assert!((0..3).all(|index| !cluster.get_node(index).get_map().is_table_dropped(table.0.id)));
+    }
+    table.assert_values(&mut cluster, 0, 0..ITEM_COUNT, 1);
+}
+
+/// Returns a table in each group whose item has the value 1. The stopped node lacks it, in logs of higher terms.
+fn create_cluster_with_abandoned_logs(seed: u64) -> (Cluster, Vec<Table>) {
+    let (mut cluster, _) = create_cluster(seed);
+    let tables: Vec<_> = (0..12)
+        .map(|index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO))
+        .collect();
+    abandon_data_node(&mut cluster, |cluster| (0..8).for_each(|_| restart_nodes_in_turn(cluster)));
+    tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 1));
+    (cluster, tables)
+}
+
+/// Restarts the restored nodes in pairs, so that each of them knows no leader for 5 s.
+fn force_elections(cluster: &mut Cluster) {
+    for indices in [[0, 1], [0, 2], [1, 2]] {
+        indices.into_iter().for_each(|index| cluster.crash_node(index));
+        cluster.advance_time(5 * SECOND);
+        indices.into_iter().for_each(|index| cluster.start_node(index));
+        cluster.advance_time(10 * SECOND);
+    }
+}
+
+fn count_lost_items(cluster: &mut Cluster, tables: &[Table]) -> usize {
+    tables.iter().filter(|table| table.read_items(cluster, 0, 0..1) == [None]).count()
+}
+
+#[test]
+fn test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election() {
+    for seed in 0..8 {
+        let (mut cluster, tables) = create_cluster_with_abandoned_logs(seed);
+        cluster.start_node(EXTRA_INDEX);
+        cluster.advance_time(5 * SECOND);
+        force_elections(&mut cluster);
+        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "seed={seed}");
+        let node_id = cluster.get_node(EXTRA_INDEX).get_node_id();
+        assert!(cluster.iterate_nodes().all(|(_, node)| node.get_map().is_node_removed(node_id)), "seed={seed}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue 279")]
-fn test_data_node_that_joined_after_the_snapshot_purges_no_table() {
-    let (mut cluster, table) = create_cluster(1);
+fn test_data_node_that_joined_after_the_snapshot_wins_no_election_before_its_removal() {
+    for seed in 0..8 {
+        let (mut cluster, tables) = create_cluster_with_abandoned_logs(seed);
+        cluster.start_node(EXTRA_INDEX);
+        force_elections(&mut cluster);
+        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "known issue 279: seed={seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 279")]
+fn test_gateway_has_no_abandoned_map_while_the_controller_is_down() {
+    let (mut cluster, table) = create_cluster_with_gateway(3);
     roll_back_nodes(&mut cluster, 3, |cluster| {
-        cluster.add_node();
-        cluster.wait_for_replication();
         delete_table(cluster);
         cluster.crash_node(EXTRA_INDEX);
     });
-    table.put_items(&mut cluster, 0, 0..ITEM_COUNT, 1);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(5 * SECOND);
     cluster.start_node(EXTRA_INDEX);
     cluster.advance_time(5 * SECOND);
-    assert!(can_read_items(&mut cluster, &table, 0), "known issue 279");
+    assert!(!cluster.get_node(EXTRA_INDEX).get_map().is_table_dropped(table.0.id), "known issue 279");
 }
 
 #[test]
-#[should_panic(expected = "known issue 279")]
 fn test_gateway_of_a_single_data_node_purges_no_table() {
     let (mut cluster, table) = create_cluster_with_gateway(1);
     roll_back_nodes(&mut cluster, 1, delete_table);
-    assert!(can_read_items(&mut cluster, &table, 0), "known issue 279");
+    assert!(can_read_items(&mut cluster, &table, 0));
+}
+
+#[test]
+fn test_running_gateway_discards_the_routes_of_the_abandoned_history() {
+    let (mut cluster, table) = create_cluster_with_gateway(3);
+    roll_back_nodes(&mut cluster, 3, |cluster| {
+        table.split_and_migrate(cluster, 0);
+        restart_nodes_in_turn(cluster);
+        table.assert_values(cluster, EXTRA_INDEX, 0..ITEM_COUNT, 0);
+        assert_ne!(cluster.get_node(EXTRA_INDEX).get_metrics().route_count, 0);
+    });
+    table.assert_values(&mut cluster, EXTRA_INDEX, 0..ITEM_COUNT, 0);
+    assert_eq!(cluster.get_node(EXTRA_INDEX).get_metrics().route_count, 0);
 }

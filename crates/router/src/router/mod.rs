@@ -243,11 +243,17 @@ impl Router {
         self.run_calls(context);
     }
 
+    /// Discards all routes, because the generations of two histories are not comparable. [`Self::apply_map`] must follow.
+    pub fn clear_routes(&mut self) {
+        self.calls.routes.remove_range(&coppicedb_model::KeyRange::ALL);
+        self.gossip.clear_sources();
+    }
+
     /// Adapts to a new cluster map.
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         self.calls.routes.purge_tables(map);
         self.calls.flow.apply_map(map);
-        if !self.is_gossip_frozen {
+        if !self.is_gossip_frozen && !map.is_unconfirmed {
             self.gossip.choose_sources(self.node_id, map, now);
         }
     }

@@ -1,0 +1,50 @@
+//! Identifies the history of a cluster map. After a rollback of all disks, the controller assigns versions again.
+//!
+//! Invariant: each leader of the controller starts an *epoch* with a random id before it answers a request. Two maps
+//! with the same epoch at a version therefore share their history up to that version.
+
+use crate::ClusterMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A version of the map in one history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapPosition {
+    /// See [`ClusterMap::version`].
+    pub version: u64,
+    /// `None` for a bootstrap map, and for a map that an earlier release has stored.
+    pub epoch_id: Option<u64>,
+}
+
+/// The ids of the latest epochs, by their first version.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct MapEpochs(pub BTreeMap<u64, u64>);
+
+impl MapEpochs {
+    /// Returns the first version and the id of the epoch of `version`, unless it precedes all recorded epochs.
+    pub fn find_epoch(&self, version: u64) -> Option<(u64, u64)> {
+        self.0.range(..=version).next_back().map(|(&first_version, &id)| (first_version, id))
+    }
+
+    /// Returns whether `position` is known to belong to this history.
+    pub fn matches_position(&self, position: MapPosition) -> bool {
+        self.find_epoch(position.version).is_some_and(|(_, id)| Some(id) == position.epoch_id)
+    }
+
+    /// Returns whether this history is known to have another epoch at the version of `position`.
+    pub fn contradicts_position(&self, position: MapPosition) -> bool {
+        self.find_epoch(position.version).is_some_and(|(_, id)| Some(id) != position.epoch_id)
+    }
+}
+
+impl ClusterMap {
+    /// Returns the version of this map with its epoch.
+    pub fn get_position(&self) -> MapPosition {
+        MapPosition { version: self.version, epoch_id: self.epochs.find_epoch(self.version).map(|(_, id)| id) }
+    }
+
+    /// Returns whether the map at `position` is known to be this one or an ancestor of it.
+    pub fn descends_from(&self, position: MapPosition) -> bool {
+        position.version <= self.version && self.epochs.matches_position(position)
+    }
+}

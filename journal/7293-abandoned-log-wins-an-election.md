@@ -1,0 +1,20 @@
+# Bug 293: a log that outlived a rollback won an election
+
+**Found by** the work on [bug 279](7279-gateway-map-outlived-a-rollback.md), in a test of whole nodes in one process.
+
+**Symptom.** Three data nodes returned to a snapshot and acknowledged new writes. A fourth, which had joined after the snapshot, started on its own directory. When two of the three later restarted, the new writes of its groups were lost.
+
+**Cause.** Its logs had higher terms, and its configurations named the restored replicas. Raft grants a vote to a candidate outside the voter's configuration, which can be outdated.
+
+**Fix.** A report names the map position at which its node was last a member. If that is in another history and the map lacks the data node, the controller registers it as removed.
+A replica ignores the Raft messages of a removed node that is not in its configuration.
+
+**Cost.** Such a node must be emptied before it serves again. If a node that an operator removed returns, a replica that has missed its addition does not follow it.
+
+**Still open.** The node can win an election before its removal has reached the voters, which needs the controller's quorum. It is not removed if the controller has had 64 elections since it reached that node's map version.
+Several such nodes can also be a quorum by themselves.
+
+**Tests,** in `crates/node/tests/cluster/rollbacks.rs`:
+
+- `test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election`
+- `test_data_node_that_joined_after_the_snapshot_wins_no_election_before_its_removal` is expected to fail.
