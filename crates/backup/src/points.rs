@@ -6,7 +6,8 @@
 //! Invariant: a sample is from its second, even if the node was partitioned or paused then. A quorum has confirmed both
 //! its timestamp and its tables, either within that second or later without any change before the timestamp.
 //!
-//! A sample whose tables may be later than its timestamp is taken again, and is not ordered.
+//! A sample has exactly the table changes up to its timestamp. If the controller does not know those, as after a change
+//! of its leader, the sample is taken again within its second.
 
 use crate::clock::{Adjustment, AgreedClock, compute_delay};
 use crate::cluster::{call_archive, fetch_current_map, list_groups_of_distinct_leaders, read_timestamp};
@@ -16,7 +17,7 @@ use crate::ordered_point::ClusterPause;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, ClusterMap, GroupId, TableRecord, Timestamp,
+    ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, ChangedTable, ClusterMap, GroupId, TableRecord, Timestamp,
     is_valid_table_name,
 };
 use futures_util::future::{join, ready, select_ok};
@@ -30,7 +31,7 @@ const MAX_COORDINATOR_SAMPLE_COUNT: usize = 3_600;
 const MAX_STANDBY_SAMPLE_COUNT: usize = 120;
 /// The samples that can wait for their confirmation.
 const MAX_UNCONFIRMED_SAMPLE_COUNT: usize = 60;
-/// The tries of one second's sample while tables change.
+/// The tries of one second's sample while its tables are unknown.
 const MAX_SAMPLE_TRY_COUNT: usize = 4;
 /// The groups that are asked for a confirmation. One answer suffices.
 const PINGED_GROUP_COUNT: usize = 3;
@@ -62,6 +63,23 @@ pub(crate) fn is_same_table(left: &Arc<TableRecord>, right: &Arc<TableRecord>) -
     Arc::ptr_eq(left, right) || left == right
 }
 
+fn is_user_table(table: &Arc<TableRecord>) -> bool {
+    is_valid_table_name(&table.name) && !table.is_deleting
+}
+
+/// Returns `previous` after `changes`, which is `previous` itself if none of them changes a user's table.
+fn apply_table_changes(previous: &Tables, changes: Vec<ChangedTable>) -> Tables {
+    let mut tables = previous.clone();
+    for (table_id, table) in changes {
+        match table.filter(is_user_table) {
+            table if table.as_ref() == tables.get(&table_id) => {}
+            Some(table) => tables.insert_mut(table_id, table),
+            None => _ = tables.remove_mut(&table_id),
+        }
+    }
+    tables
+}
+
 /// Returns the tables of `map`, which are `previous` itself if they are equal.
 fn extract_tables(map: &ClusterMap, previous: &Tables) -> Tables {
     let mut tables = previous.clone();
@@ -71,7 +89,6 @@ fn extract_tables(map: &ClusterMap, previous: &Tables) -> Tables {
         }
     }
     // An outdated map also lacks the tables that are not yet created or published.
-    let is_user_table = |table: &Arc<TableRecord>| is_valid_table_name(&table.name) && !table.is_deleting;
     for table_id in previous.keys().filter(|id| !map.tables.get(id).is_some_and(is_user_table)) {
         tables.remove_mut(table_id);
     }
@@ -86,12 +103,17 @@ async fn ping_leaders(host: &impl Host) -> Result<()> {
     if pings.is_empty() { Ok(()) } else { select_ok(pings).await.map(drop) }
 }
 
-/// Returns whether the tables of `map_version` were current at `timestamp`, which was read at the monotonic `read_at`.
-async fn confirm_tables(host: &impl Host, map_version: u64, timestamp: Timestamp, read_at: Duration) -> bool {
+/// Asks whether the tables of `map_version` were current at `timestamp`, which was read at the monotonic `read_at`.
+async fn confirm_tables(
+    host: &impl Host,
+    map_version: u64,
+    timestamp: Timestamp,
+    read_at: Duration,
+) -> Option<ArchiveResponse> {
     // A delay of the request only moves the confirmed time forward.
     let age = (host.read_monotonic_clock() - read_at).saturating_sub(MIN_TABLE_CHANGE_DELAY);
     let request = ArchiveRequest::ConfirmTables { map_version, timestamp, age };
-    matches!(call_archive(host, Some(GroupId::CONTROLLER), request).await, Ok(Some(ArchiveResponse::Done { .. })))
+    call_archive(host, Some(GroupId::CONTROLLER), request).await.ok()?
 }
 
 /// Returns whether the hybrid clock has advanced from `earlier` to `later` by more than the monotonic time `elapsed`.
@@ -100,10 +122,13 @@ fn has_clock_gained(earlier: Timestamp, later: Timestamp, elapsed: Duration) -> 
 }
 
 /// The result of one try to take a sample.
-struct SampleCandidate {
-    sample: Sample,
-    /// The sample has a table's deletion or update that may have followed its timestamp.
-    has_concurrent_change: bool,
+enum SampleCandidate {
+    Confirmed {
+        sample: Sample,
+        /// Only the hybrid clocks tell whether a table change preceded the sample.
+        has_concurrent_change: bool,
+    },
+    UnknownTables,
 }
 
 /// Returns the sample of the current second, unless it cannot be confirmed.
@@ -111,16 +136,14 @@ async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -
     let (adjustment, unix_seconds) = (clock.get_adjustment()?, clock.read_time(host)?.as_secs());
     let mut candidate = take_first_candidate(host, clock, samples, adjustment, unix_seconds).await?;
     for _ in 1..MAX_SAMPLE_TRY_COUNT {
-        if !candidate.has_concurrent_change {
+        if !matches!(candidate, SampleCandidate::UnknownTables) {
             break;
         }
         // The leaders refuse another pause so soon, so this try is not ordered.
-        let next = confirm_sample(host, clock, samples, adjustment, unix_seconds, host.get_map(), None).await;
-        let Some(next) = next else { break };
-        candidate = next;
+        candidate = confirm_sample(host, clock, samples, adjustment, unix_seconds, host.get_map(), None).await?;
     }
-    candidate.sample.is_ordered &= !candidate.has_concurrent_change;
-    Some(candidate.sample)
+    let SampleCandidate::Confirmed { sample, .. } = candidate else { return None };
+    Some(sample)
 }
 
 /// Makes the first try for the sample of `unix_seconds`. Only the coordinator's can be ordered.
@@ -140,7 +163,9 @@ async fn take_first_candidate(
     let candidate = confirm_sample(host, clock, samples, adjustment, unix_seconds, local_map, timestamp);
     let (is_ordered, candidate) = join(pause.finish(host), candidate).await;
     let mut candidate = candidate?;
-    candidate.sample.is_ordered = is_ordered && Some(candidate.sample.point.timestamp) == timestamp;
+    if let SampleCandidate::Confirmed { sample, has_concurrent_change: false } = &mut candidate {
+        sample.is_ordered = is_ordered && Some(sample.point.timestamp) == timestamp;
+    }
     Some(candidate)
 }
 
@@ -175,18 +200,27 @@ async fn confirm_sample(
         read_at = host.read_monotonic_clock();
     }
     // This map has every table that a write up to `timestamp` has used.
-    let mut tables = extract_tables(&*fetch_current_map(host).await.ok()?, &local_tables);
-    let mut has_concurrent_change = false;
-    if !tables.ptr_eq(&local_tables) {
-        let is_map_of_same_second = is_same_second();
-        if confirm_tables(host, local_version, timestamp, read_at).await {
-            tables = local_tables;
-        } else if is_map_of_same_second {
-            // A table that was added after `timestamp` is merely empty.
-            has_concurrent_change =
-                local_tables.iter().any(|(id, local)| tables.get(id).is_none_or(|table| !is_same_table(local, table)));
-        } else {
-            return None;
+    let map = fetch_current_map(host).await.ok()?;
+    let (map_version, is_map_of_same_second) = (map.version, is_same_second());
+    let are_tables_equal = extract_tables(&map, &local_tables).ptr_eq(&local_tables);
+    drop(map);
+    let (mut tables, mut has_concurrent_change) = (local_tables.clone(), false);
+    // Equal tables can have changed and changed back.
+    if map_version != local_version {
+        match confirm_tables(host, local_version, timestamp, read_at).await? {
+            ArchiveResponse::Done { .. } => {}
+            ArchiveResponse::ChangedTables(changes) => {
+                tables = apply_table_changes(&local_tables, changes);
+                has_concurrent_change = !are_tables_equal || !tables.ptr_eq(&local_tables);
+                // A controller whose hybrid clock was ahead has left out changes that preceded the sample.
+                let latest_timestamp = read_timestamp(host).await.ok()?;
+                if has_clock_gained(timestamp, latest_timestamp, host.read_monotonic_clock() - read_at)
+                    || (has_concurrent_change && !is_map_of_same_second)
+                {
+                    return Some(SampleCandidate::UnknownTables);
+                }
+            }
+            _ => return Some(SampleCandidate::UnknownTables),
         }
     }
     // The monotonic clock stops while a machine is suspended, so only wall clocks can confirm the second.
@@ -202,7 +236,7 @@ async fn confirm_sample(
     }
     let disagreement_seconds = adjustment.disagreement_seconds;
     let sample = Sample { point: Point { unix_seconds, timestamp }, tables, disagreement_seconds, is_ordered: false };
-    Some(SampleCandidate { sample, has_concurrent_change })
+    Some(SampleCandidate::Confirmed { sample, has_concurrent_change })
 }
 
 /// Returns the system table of the running backup, if the node's map has one.

@@ -1,10 +1,10 @@
 //! The requests with which backups read a group, and with which restores and imports fill it.
 
-use crate::{GroupId, GroupRequest, GroupResult, Timestamp};
+use crate::{GroupId, GroupRequest, GroupResult, TableRecord, Timestamp};
 use bytes::Bytes;
 use coppicedb_model::{Item, Key, KeyRange, TableId, Value, WriteKind};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// Groups log their changes while a table of this name exists. Its id is the backup's *epoch*, and its
 /// items are the points that are not yet archived.
@@ -172,7 +172,7 @@ pub enum ArchiveRequest {
     /// Gives all later writes a timestamp above `timestamp`, and ends the pause. Answered by `Done` if that has lasted.
     ResumeWrites { pause_id: u64, timestamp: Timestamp },
     /// Asks the controller whether the tables of `map_version` were still current `age` ago, and at `timestamp`. Answered
-    /// by `Done` if it knows that, and otherwise by `Outdated`.
+    /// by `Done` if it knows that, by `ChangedTables` if it knows the changes up to `timestamp`, and otherwise by `Outdated`.
     ConfirmTables { map_version: u64, timestamp: Timestamp, age: std::time::Duration },
 }
 
@@ -229,7 +229,12 @@ pub enum ArchiveResponse {
     Paused(Timestamp),
     NameInUse(String),
     Outdated,
+    /// The oldest change first.
+    ChangedTables(Vec<ChangedTable>),
 }
+
+/// A table's record after a change, or `None` if the change has removed it.
+pub type ChangedTable = (TableId, Option<Arc<TableRecord>>);
 
 /// A request of a backup or a job to the node that it runs in. No client can send one.
 #[derive(Clone, Debug, PartialEq)]

@@ -19,10 +19,8 @@ impl Controller {
             ArchiveRequest::Publish { tables, created_unix_ms } => {
                 self.publish_tables(context, tables, created_unix_ms)
             }
-            ArchiveRequest::ConfirmTables { map_version, timestamp, age }
-                if self.state.get_table_changes().is_version_current(map_version, timestamp, age, context.now) =>
-            {
-                ArchiveResponse::Done { map_version }
+            ArchiveRequest::ConfirmTables { map_version, timestamp, age } => {
+                self.state.get_table_changes().confirm_tables(map_version, timestamp, age, context.now)
             }
             _ => ArchiveResponse::Outdated,
         };

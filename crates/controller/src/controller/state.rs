@@ -109,10 +109,13 @@ impl MapState {
 
     /// Makes the pending changes the next version.
     pub fn write_version(&mut self, context: &mut LeaderContext<'_>) {
-        let has_table_change = self.pending_keys.iter().any(|key| matches!(key, RecordKey::Table(_)));
+        let tables = Vec::from_iter(self.pending_keys.iter().filter_map(|key| match key {
+            RecordKey::Table(id) => Some((*id, self.map.tables.get(id).cloned())),
+            _ => None,
+        }));
         self.write_records(context.store);
-        if has_table_change {
-            self.table_changes.record_change(self.map.version, context.now, context.clock.get_latest());
+        if !tables.is_empty() {
+            self.table_changes.record_change(self.map.version, context.now, context.clock.get_latest(), tables);
         }
     }
 

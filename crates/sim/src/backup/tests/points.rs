@@ -68,7 +68,6 @@ fn test_second_with_a_table_change_has_the_write_that_preceded_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 281")]
 fn test_second_with_a_table_deletion_in_each_try_has_the_write_that_preceded_them() {
     run_test(async |check| {
         check.simulation.create_table("source").await?;
@@ -86,7 +85,49 @@ fn test_second_with_a_table_deletion_in_each_try_has_the_write_that_preceded_the
         let job = check.wait_for_job().await?;
         ensure!(job.is_order_unverified, "job={job:?}");
         if check.find_table("source-copy").await?.is_none() {
-            check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await.context("known issue 281")?;
+            check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn test_second_with_a_new_table_has_the_write_that_preceded_it() {
+    run_test(async |check| {
+        check.host.controller_ping_delay.set(Some(Duration::from_millis(300)));
+        let time = check.enter_next_second(30).await;
+        check.put_item(1).await?;
+        check.simulation.create_table("later").await?;
+        ensure!(check.wait_until_archived().await?.gaps.is_empty());
+        check.check_restored_items(Some(time), &[]).await?;
+        ensure!(check.find_table(&format!("later-{time}")).await?.is_none(), "time={time} has the later table");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_each_second_of_continuous_table_changes_has_the_settings_of_its_items() {
+    run_test(async |check| {
+        check.host.controller_ping_delay.set(Some(Duration::from_millis(300)));
+        let first_time = check.enter_next_second(500).await + 1;
+        let times = first_time..first_time + 12;
+        let mut item_count = 0;
+        while check.host.get_true_unix_seconds() < times.end {
+            check.put_item(item_count).await?;
+            item_count += 1;
+            check.change_table(TableChange::AddTags([("item_count".into(), item_count.to_string())].into())).await?;
+        }
+        let gaps = check.wait_until_archived().await?.gaps;
+        ensure!(gaps.is_empty(), "gaps={gaps:?}");
+        for time in times {
+            check.restore_tables(Some(time), &format!("-{time}")).await?;
+            let table = check.find_table(&format!("{TABLE_NAME}-{time}")).await?.context("the table is missing")?;
+            let item_count = check.simulation.scan_items(table.id.get_range()).await?.context("the scan failed")?.len();
+            let tagged_count: usize = table.settings.tags["item_count"].parse()?;
+            ensure!(
+                (tagged_count..=tagged_count + 1).contains(&item_count),
+                "time={time} has item_count={item_count} and tagged_count={tagged_count}"
+            );
         }
         Ok(())
     });
