@@ -48,7 +48,7 @@ fn compute_offset_ms(timestamp: Timestamp, unix_time: Duration) -> i64 {
     Duration::from_nanos(timestamp.0).as_millis() as i64 - unix_time.as_millis() as i64
 }
 
-fn compute_point_offset_ms(point: Point) -> i64 {
+pub(crate) fn compute_point_offset_ms(point: Point) -> i64 {
     compute_offset_ms(point.timestamp, Duration::from_secs(point.unix_seconds))
 }
 
@@ -215,7 +215,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue 246")]
-    fn test_step_and_gain_between_the_same_two_points_are_disputed() {
+    fn test_step_and_gain_between_the_same_two_points_are_disputed_without_a_reported_jump() {
         let leads = compute_leads(&[(0, 0, true), (1, 0, false), (32, 0, true)], 0);
         assert_eq!(leads, [0, -30, 0], "known issue 246");
     }

@@ -2,6 +2,7 @@
 
 use crate::backup_state::BACKUP_STATE_NAME;
 use crate::clock::AgreedClock;
+use crate::clock_jumps::report_clock_jumps;
 use crate::identities::register_identity;
 use crate::job::{JOB_STATE_NAME, run_job};
 use crate::job_cleanup::{CLEANUP_STATE_NAME, run_cleanups};
@@ -12,7 +13,7 @@ use crate::state::{StoredState, find_state_table};
 use crate::task::run_workers;
 use crate::{Host, Result};
 use coppicedb_protocol::GroupId;
-use futures_util::future::{Either, join, join5, select};
+use futures_util::future::{Either, join, join3, join5, select};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{pin::pin, time::Duration};
 
@@ -57,6 +58,10 @@ pub async fn run_node(host: &impl Host) {
     });
     let job = run_coordinator(host, JOB_STATE_NAME, async |state| Box::pin(run_job(host, state)).await);
     let cleanup = run_coordinator(host, CLEANUP_STATE_NAME, async |state| Box::pin(run_cleanups(host, state)).await);
-    let sampling = join(collect_samples(host, &clock, &samples), Box::pin(supply_missing_points(host, &samples)));
+    let sampling = join3(
+        collect_samples(host, &clock, &samples),
+        Box::pin(supply_missing_points(host, &samples)),
+        Box::pin(report_clock_jumps(host)),
+    );
     join5(backup, job, cleanup, sampling, join(run_workers(host), Box::pin(register_identity(host)))).await;
 }

@@ -7,6 +7,7 @@ mod backup_state;
 mod base;
 mod block;
 mod clock;
+mod clock_jumps;
 mod clock_offsets;
 mod cluster;
 mod commands;

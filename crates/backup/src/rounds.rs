@@ -12,6 +12,7 @@ use crate::backup_state::Backup;
 use crate::base::scan_base;
 use crate::block::Block;
 use crate::clock::AgreedClock;
+use crate::clock_jumps::ClockJumps;
 use crate::clock_offsets::{compute_upper_bounds, measure_round_offset_ms};
 use crate::cluster::{call_archive, create_response_error, list_data_groups, read_timestamp, wait_for_map};
 use crate::gaps::{GapCause, record_gap};
@@ -247,6 +248,7 @@ impl<H: Host> Archiver<'_, H> {
         let mut first_marks =
             unfinished_marks.unwrap_or_else(|| FirstMarks::new(self.host, backup.epoch, &group_ids, last_point));
         first_marks.collect_answers(self.host).await;
+        let answered_at = self.host.read_monotonic_clock();
         let last_point = first_marks.last_point;
         let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
         let upload_log = async |&group_id: &GroupId| -> Result<_> {
@@ -288,6 +290,7 @@ impl<H: Host> Archiver<'_, H> {
         let mut unlogged_ids = BTreeSet::new();
         if is_complete {
             unlogged_ids = fetch_unlogged_table_ids(self.host, backup).await?;
+            let jumps = ClockJumps::fetch_reports(self.host, backup.epoch, &self.pending, answered_at).await?;
             let had_base = manifest.base.is_some();
             failure = self.adopt_base(&mut manifest, backup).err();
             if !had_base && manifest.base.is_some() {
@@ -296,7 +299,7 @@ impl<H: Host> Archiver<'_, H> {
             // The marks have advanced this node's hybrid clock to that of every group.
             let timestamp = read_timestamp(self.host).await?;
             let offset_ms = measure_round_offset_ms(self.host, self.clock, &self.pending, timestamp).await;
-            self.publish_points(&mut manifest, backup, cut, offset_ms, &unlogged_ids);
+            self.publish_points(&mut manifest, backup, cut, offset_ms, &jumps, &unlogged_ids);
             if let Some(point) = last_point {
                 backup.lower_offset_bound.record_round(point, timestamp);
             }
@@ -365,6 +368,7 @@ impl<H: Host> Archiver<'_, H> {
         backup: &mut Backup,
         cut: Timestamp,
         current_offset_ms: Option<i64>,
+        jumps: &ClockJumps,
         unlogged_ids: &BTreeSet<TableId>,
     ) {
         let Some(base) = manifest.base.clone() else { return };
@@ -372,7 +376,7 @@ impl<H: Host> Archiver<'_, H> {
         let mut unrestorable_points = Vec::new();
         let pending = self.pending.borrow();
         let upper_bounds = compute_upper_bounds(&pending, current_offset_ms);
-        for (sample @ &Sample { point, .. }, upper_bound_ms) in pending.iter().zip(upper_bounds) {
+        for (index, (sample @ &Sample { point, .. }, upper_bound_ms)) in pending.iter().zip(upper_bounds).enumerate() {
             if !is_later_point(point, backup.latest_point) {
                 continue;
             }
@@ -387,6 +391,7 @@ impl<H: Host> Archiver<'_, H> {
             }
             let Some(upper_bound_ms) = upper_bound_ms else { break };
             let group_disagreement = backup.lower_offset_bound.check_sample(sample, upper_bound_ms);
+            let group_disagreement = group_disagreement.or(jumps.find_disagreement(&pending, index, upper_bound_ms));
             let has_dropped_changes = std::mem::take(&mut backup.has_dropped_changes);
             if let Some(previous) = backup.latest_point.replace(point) {
                 let cause = if has_dropped_changes { GapCause::DroppedChanges } else { GapCause::UnrecordedTimes };

@@ -172,10 +172,9 @@ fn test_elections_with_right_clocks_dispute_no_second_of_a_partition() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue 246: table=partitioned")]
-fn test_second_of_a_partition_is_disputed_if_a_group_was_suspended() {
-    run_partition_test(async |check, topology| {
+/// Suspends one side of a partition for 5 s. With `is_restarted`, all its nodes restart before the partition ends.
+fn check_suspension_in_partition(is_restarted: bool) {
+    run_partition_test(async move |check, topology| {
         check.isolate_machines(&topology.data_machines);
         let now = check.simulation.get_time();
         for &index in &topology.data_machines {
@@ -184,7 +183,51 @@ fn test_second_of_a_partition_is_disputed_if_a_group_was_suspended() {
             process.pause_until(now, now + Duration::from_secs(5), true);
         }
         let time = check.write_around_second(&topology).await;
+        if is_restarted {
+            topology.data_machines.iter().for_each(|&index| check.restart_with_clock_lead(index, 0));
+        }
         check.simulation.sleep_for(PARTITION_DURATION).await;
-        check.check_partitioned_second(&topology, time, true).await.context("known issue 246")
+        let result = check.check_partitioned_second(&topology, time, true).await;
+        if is_restarted { result.context("known issue 246") } else { result }
     });
+}
+
+#[test]
+fn test_second_of_a_partition_is_disputed_if_a_group_was_suspended() {
+    check_suspension_in_partition(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue 246: table=partitioned")]
+fn test_second_of_a_partition_is_disputed_if_a_suspended_group_has_restarted() {
+    check_suspension_in_partition(true);
+}
+
+#[test]
+fn test_second_of_a_partition_is_disputed_if_a_group_was_a_few_seconds_ahead() {
+    for lead_seconds in [4, 2] {
+        run_partition_test(async move |check, topology| {
+            check.isolate_machines(&topology.data_machines);
+            check.restart_with_clock_lead(topology.data_machines[1], lead_seconds);
+            let time = check.write_around_second(&topology).await;
+            check.simulation.sleep_for(PARTITION_DURATION).await;
+            check.check_partitioned_second(&topology, time, true).await
+        });
+    }
+}
+
+#[test]
+fn test_step_of_the_wall_clocks_at_the_end_of_a_partition_does_not_hide_a_fast_group() {
+    for early_ms in [500, 1_000, 1_500] {
+        run_partition_test(async move |check, topology| {
+            let end = check.simulation.get_time() + PARTITION_DURATION;
+            check.isolate_machines(&topology.data_machines);
+            check.restart_with_clock_lead(topology.data_machines[1], 30);
+            let time = check.write_around_second(&topology).await;
+            check.simulation.sleep_until(end - Duration::from_millis(early_ms)).await;
+            check.host.set_clock_errors(30, 30);
+            check.simulation.sleep_for(PARTITION_DURATION).await;
+            check.check_partitioned_second(&topology, time, true).await
+        });
+    }
 }
