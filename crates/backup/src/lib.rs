@@ -11,6 +11,7 @@ mod clock_jumps;
 mod clock_offsets;
 mod cluster;
 mod commands;
+mod controller_outage;
 mod coordinator;
 mod dynamodb_format;
 mod earlier_release;

@@ -10,7 +10,8 @@
 //! of its leader, the sample is taken again within its second.
 
 use crate::clock::{Adjustment, AgreedClock, compute_delay};
-use crate::cluster::{call_archive, fetch_current_map, list_groups_of_distinct_leaders, read_timestamp};
+use crate::cluster::{call_archive, list_groups_of_distinct_leaders, read_timestamp};
+use crate::controller_outage::ControllerOutage;
 use crate::coordinator::find_controller_rank;
 use crate::manifest::Point;
 use crate::ordered_point::ClusterPause;
@@ -29,8 +30,8 @@ use std::{cell::RefCell, sync::Arc, time::Duration};
 const MAX_COORDINATOR_SAMPLE_COUNT: usize = 3_600;
 /// The seconds that can become restorable after a failover.
 const MAX_STANDBY_SAMPLE_COUNT: usize = 120;
-/// The samples that can wait for their confirmation.
-const MAX_UNCONFIRMED_SAMPLE_COUNT: usize = 60;
+/// The samples that can wait for their confirmation. They span more than [`crate::controller_outage::MAX_OUTAGE`].
+const MAX_UNCONFIRMED_SAMPLE_COUNT: usize = MAX_COORDINATOR_SAMPLE_COUNT;
 /// The tries of one second's sample while its tables are unknown.
 const MAX_SAMPLE_TRY_COUNT: usize = 4;
 /// The groups that are asked for a confirmation. One answer suffices.
@@ -132,15 +133,21 @@ enum SampleCandidate {
 }
 
 /// Returns the sample of the current second, unless it cannot be confirmed.
-async fn take_sample(host: &impl Host, clock: &AgreedClock, samples: &Samples) -> Option<Sample> {
+async fn take_sample(
+    host: &impl Host,
+    clock: &AgreedClock,
+    samples: &Samples,
+    outage: &ControllerOutage,
+) -> Option<Sample> {
     let (adjustment, unix_seconds) = (clock.get_adjustment()?, clock.read_time(host)?.as_secs());
-    let mut candidate = take_first_candidate(host, clock, samples, adjustment, unix_seconds).await?;
+    let mut candidate = take_first_candidate(host, clock, samples, outage, (adjustment, unix_seconds)).await?;
     for _ in 1..MAX_SAMPLE_TRY_COUNT {
         if !matches!(candidate, SampleCandidate::UnknownTables) {
             break;
         }
         // The leaders refuse another pause so soon, so this try is not ordered.
-        candidate = confirm_sample(host, clock, samples, adjustment, unix_seconds, host.get_map(), None).await?;
+        candidate =
+            confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), host.get_map(), None).await?;
     }
     let SampleCandidate::Confirmed { sample, .. } = candidate else { return None };
     Some(sample)
@@ -151,16 +158,16 @@ async fn take_first_candidate(
     host: &impl Host,
     clock: &AgreedClock,
     samples: &Samples,
-    adjustment: Adjustment,
-    unix_seconds: u64,
+    outage: &ControllerOutage,
+    (adjustment, unix_seconds): (Adjustment, u64),
 ) -> Option<SampleCandidate> {
     let local_map = host.get_map();
     let pause = if find_controller_rank(host) == Some(0) { ClusterPause::start(host).await } else { None };
     let Some(pause) = pause else {
-        return confirm_sample(host, clock, samples, adjustment, unix_seconds, local_map, None).await;
+        return confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), local_map, None).await;
     };
     let timestamp = pause.timestamp;
-    let candidate = confirm_sample(host, clock, samples, adjustment, unix_seconds, local_map, timestamp);
+    let candidate = confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), local_map, timestamp);
     let (is_ordered, candidate) = join(pause.finish(host), candidate).await;
     let mut candidate = candidate?;
     if let SampleCandidate::Confirmed { sample, has_concurrent_change: false } = &mut candidate {
@@ -176,8 +183,8 @@ async fn confirm_sample(
     host: &impl Host,
     clock: &AgreedClock,
     samples: &Samples,
-    mut adjustment: Adjustment,
-    unix_seconds: u64,
+    outage: &ControllerOutage,
+    (mut adjustment, unix_seconds): (Adjustment, u64),
     local_map: Arc<ClusterMap>,
     leader_timestamp: Option<Timestamp>,
 ) -> Option<SampleCandidate> {
@@ -200,7 +207,7 @@ async fn confirm_sample(
         read_at = host.read_monotonic_clock();
     }
     // This map has every table that a write up to `timestamp` has used.
-    let map = fetch_current_map(host).await.ok()?;
+    let map = outage.fetch_map(host).await?;
     let (map_version, is_map_of_same_second) = (map.version, is_same_second());
     let are_tables_equal = extract_tables(&map, &local_tables).ptr_eq(&local_tables);
     drop(map);
@@ -246,6 +253,7 @@ pub(crate) fn find_backup_table(host: &impl Host) -> Option<TableId> {
 
 /// Appends a sample for each second in which a backup runs and this node can become its coordinator.
 pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, samples: &Samples) {
+    let outage = ControllerOutage::default();
     let is_needed = || find_controller_rank(host).is_some() && find_backup_table(host).is_some();
     let wait_for_second = async |()| {
         host.sleep(compute_delay(clock.read_time(host).unwrap_or_default(), Duration::ZERO)).await;
@@ -253,6 +261,7 @@ pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, sampl
     let append_sample = |sample: Option<Sample>| {
         let max_count = match find_controller_rank(host).filter(|_| is_needed()) {
             Some(0) => MAX_COORDINATOR_SAMPLE_COUNT,
+            Some(_) if outage.is_recent(host) => MAX_UNCONFIRMED_SAMPLE_COUNT,
             Some(_) => MAX_STANDBY_SAMPLE_COUNT,
             None => 0,
         };
@@ -263,6 +272,7 @@ pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, sampl
         ready(())
     };
     let seconds = stream::repeat(()).then(wait_for_second);
-    let new_samples = seconds.map(|()| take_sample(host, clock, samples)).buffered(MAX_UNCONFIRMED_SAMPLE_COUNT);
+    let new_samples =
+        seconds.map(|()| take_sample(host, clock, samples, &outage)).buffered(MAX_UNCONFIRMED_SAMPLE_COUNT);
     join(clock.follow_machines(host, is_needed), new_samples.for_each(append_sample)).await;
 }

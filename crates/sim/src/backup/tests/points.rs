@@ -255,7 +255,6 @@ fn test_table_whose_creation_is_logged_at_the_start_of_a_controller_outage_leave
 }
 
 #[test]
-#[should_panic(expected = "known issue 244")]
 fn test_long_loss_of_the_controllers_quorum_leaves_no_gap() {
     let use_nine_machines = |profile: &mut Profile| profile.machine_count = 9;
     run_test_with_profile(TEST_TIMEOUT, use_nine_machines, async move |check| {
@@ -267,9 +266,57 @@ fn test_long_loss_of_the_controllers_quorum_leaves_no_gap() {
         check.sleep_seconds(90).await;
         machines.iter().for_each(|&index| simulation.get_world().start_process(index));
         let gaps = check.wait_until_archived().await?.gaps;
-        ensure!(gaps.is_empty(), "known issue 244: gaps={gaps:?}");
+        ensure!(gaps.is_empty(), "gaps={gaps:?}");
         Ok(())
     });
+}
+
+/// Stops the controller's members but that of `survivor_rank` for `outage_seconds`, after which they elect one of themselves.
+fn check_long_controller_outage(survivor_rank: usize, outage_seconds: u64, is_survivor_isolated: bool) {
+    let use_nine_machines = |profile: &mut Profile| profile.machine_count = 9;
+    let outage = Duration::from_secs(outage_seconds);
+    run_test_with_profile(TEST_TIMEOUT + outage, use_nine_machines, async move |check| {
+        let simulation = &check.simulation;
+        let map = simulation.get_map().context("a node is down")?;
+        let members = map.groups[&GroupId::CONTROLLER].members.iter();
+        let mut machines: Vec<_> = members.filter_map(|&id| simulation.get_world().find_machine(id)).collect();
+        let survivor = machines.remove(survivor_rank);
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        machines.iter().for_each(|&index| simulation.get_world().stop_process(index, Termination::Crash));
+        let end = simulation.get_time() + outage;
+        let mut times = Vec::new();
+        for hash_key in 0..2 {
+            let put = ItemAddress::new(table_id, hash_key, 0).build_put(0, 0, None);
+            while !matches!(simulation.write_item(put.clone()).await?, WriteOutcome::Applied { .. }) {}
+            times.push(check.pass_second().await);
+        }
+        for index in (0..simulation.profile.machine_count).filter(|&index| is_survivor_isolated && index != survivor) {
+            simulation.get_world().network.links[survivor][index].stalled_until = end;
+        }
+        simulation.sleep_until(end).await;
+        for &index in &machines {
+            let mut world = simulation.get_world();
+            world.network.links[survivor][index].stalled_until = end + Duration::from_secs(3);
+            world.start_process(index);
+        }
+        let gaps = check.wait_until_archived().await?.gaps;
+        let issue = if is_survivor_isolated { "known issue 244: " } else { "" };
+        ensure!(gaps.is_empty(), "{issue}survivor_rank={survivor_rank} outage={outage:?} has left gaps={gaps:?}");
+        check.check_restored_items(Some(times[0]), &[0]).await.map(drop)
+    });
+}
+
+#[test]
+fn test_start_of_a_long_controller_outage_is_restorable_after_a_restarted_member_takes_over() {
+    for (survivor_rank, outage_seconds) in [(0, 90), (1, 90), (0, 400), (1, 400), (1, 2_900)] {
+        check_long_controller_outage(survivor_rank, outage_seconds, false);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 244")]
+fn test_loss_of_the_controllers_quorum_leaves_no_gap_if_its_running_member_is_isolated() {
+    check_long_controller_outage(0, 90, true);
 }
 
 #[test]
