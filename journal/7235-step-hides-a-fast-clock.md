@@ -12,8 +12,8 @@ A step alone disputes nothing. The backup's state has two more fields, which an 
 
 **Cost.** A step back looks like a gain, and an earlier step forward no longer cancels it. In the independent test of this fix, such a pair during a group's outage disputed the four seconds before it, whose contents are still restored.
 
-**Still open**, as part of issue 246. If the step and the gain fall between the same two points, as when the clocks are set within about 3 s of the partition's end, the points look like those
-around an outage. Disputing every unordered point beside a gap would include the 50 s that bug 244 made restorable. Telling the two apart needs the monotonic time in the log of points, which was not tried.
-The last 1.5 s of a series of small steps can be missed too.
+**What that left.** If the step and the gain fall between the same two points, as when the clocks are set within about 3 s of the partition's end, the points look like those
+around an outage. Disputing every unordered point beside a gap would include the 50 s that bug 244 made restorable.
+The last 1.5 s of a series of small steps can be missed too. The second fix of [bug 246](7246-fast-clock-in-a-partition.md) finds both by the monotonic clocks, unless no node reports its jump, which stays part of that issue.
 
 **Tests.** `crates/sim/src/backup/tests/clock_steps.rs`; `test_forward_step_of_the_wall_clocks_does_not_hide_a_gain` and the four after it in `crates/backup/src/clock_offsets.rs`, of which the last is the expected failure.

@@ -13,8 +13,19 @@ The archive's format is unchanged.
 The random simulations demanded a restore without caveats, which that contradicts. They accept this one dispute, for a second without a pause, and still check its contents.
 An independent check tried to allow it only with wrong or frozen wall clocks. Six of the first 1,380 seeds then failed with leads of 5-12 s, which a series of elections gives hybrid clocks too. Those seconds are as uncertain, so the exemption stays.
 
-**Still open.** The bounds assume that no hybrid clock loses time. One does if all machines of a side are suspended, or all restart while the cluster's hybrid clock is ahead of their wall clocks.
+**What that left.** The bounds assume that no hybrid clock loses time. One does if all machines of a side are suspended, or all restart while the cluster's hybrid clock is ahead of their wall clocks.
 It catches up at the first message after the partition, which leaves no evidence. A difference of up to about 5 s is not reported either. A limit of 1.5 s disputed ordinary
 partitions and restarts, because each new leader continues from its group's high-water mark, which was up to a second ahead until [bug 248](7248-elections-dispute-backup-seconds.md).
 
-**Tests.** `crates/sim/src/backup/tests/clock_offsets.rs`, which has the expected failure too, and those in `crates/backup/src/clock_offsets.rs`.
+**Second fix.** `backup/src/clock_jumps.rs`. Whichever side was behind sees its hybrid clocks jump against its monotonic clocks when the partition ends. Every node compares the two four times a second while a backup runs,
+and stores each jump of 1 s or more in an item of the backup's system table. A round disputes the points without a pause between the last pause and the jump. No wall clock takes part, so this covers
+a side that lost time, a gain below 5 s and the rest of [bug 235](7235-step-hides-a-fast-clock.md). The items of such a second are still off, but its restore exits with 1. The archive's format is unchanged.
+
+On seven real processes, a gain of 3 s in a partition gave exit status 0 in 5 of 5 restores before this fix, and 1 in 7 of 7 after it. Two partitions without a gain still gave 0.
+
+**Its cost.** A round with a point without a pause waits 1 s for the reports, or 3 s if it has 12 such points. The jump of a node that wrote nothing, such as one briefly suspended machine, disputes those points too.
+
+**Still open.** A difference below 1 s is not reported, because each election adds up to 50 ms. Only the first fix applies if no report arrives: if all nodes that were behind restart before they store it,
+or need longer than the round waits. A node ignores the first second of its process, in which it always catches up, and the item keeps the latest 64 jumps.
+
+**Tests.** `crates/sim/src/backup/tests/clock_offsets.rs`, and those in `crates/backup/src/clock_offsets.rs` and `clock_jumps.rs`. Each file has one expected failure.
