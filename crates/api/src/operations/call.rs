@@ -5,6 +5,7 @@
 use super::decoding::ReturnConsumedCapacity;
 use super::earlier_tries::EarlierTryCheck;
 use super::encoding::{begin_element, begin_member, write_member};
+use super::legacy::ErrorMapping;
 use crate::authentication::compute_replay_window;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
@@ -58,6 +59,8 @@ pub(super) struct Call<'a, B> {
     pub earlier_try_check: Option<EarlierTryCheck>,
     /// The name that this execution could not resolve.
     pub unresolved_name: Option<Box<str>>,
+    /// Set for a request that was translated from legacy parameters.
+    pub error_mapping: ErrorMapping,
     /// See [`CallIdentity::nonce`]. Every execution of the request has the same one.
     nonce: OnceCell<u32>,
     read_deadline: OnceCell<Instant>,
@@ -73,6 +76,7 @@ impl<'a, B: Backend> Call<'a, B> {
             received_at,
             earlier_try_check: None,
             unresolved_name: None,
+            error_mapping: ErrorMapping::default(),
             nonce: OnceCell::new(),
             read_deadline: OnceCell::new(),
             is_cache_bypassed: false,

@@ -1,11 +1,13 @@
 //! Translates the parameters that predate expressions into expressions, so that no operation handles them.
 //!
 //! A request is translated only after its decoding has met such a parameter, so other requests pay nothing.
+//!
+//! Invariant: the translation of a valid write never changes, because the ids of stored retry records hash it.
 
 use super::decoding::{BoundedList, BoundedMap, decode_input, require_parameter, require_range};
 use crate::Operation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use coppicedb_model::{Item, OwnedValue};
+use coppicedb_model::{Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Item, OwnedValue};
 use serde::Deserialize;
 use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
@@ -66,6 +68,8 @@ struct LegacyInput {
     key_conditions: Attributes<Comparison>,
     #[serde(alias = "ScanFilter")]
     query_filter: Attributes<Comparison>,
+    key: Option<Item>,
+    return_values_on_condition_check_failure: Option<String>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -243,6 +247,37 @@ impl ExpressionBuilder {
     fn iterate_values(&self) -> impl Iterator<Item = (&str, coppicedb_model::Value<'_>)> {
         self.values.iter().map(|(placeholder, value)| (placeholder.as_str(), value.as_value()))
     }
+
+    fn bind_condition(&self, text: &str) -> ApiResult<Condition> {
+        let names = ExpressionNames::from_entries(self.names.iter().map(|(key, name)| (key.as_str(), name.as_str())));
+        let values = ExpressionValues::from_entries(self.iterate_values());
+        Ok(ExpressionBinder::new(Some(&names), Some(&values)).bind_condition(text)?)
+    }
+}
+
+/// The difference between the translated request's errors and the original's.
+#[derive(Clone, Copy, Default)]
+pub(super) enum ErrorMapping {
+    #[default]
+    Identity,
+    /// `AttributeUpdates` only deletes, which succeeds on a missing item without creating it. The translation requires
+    /// the item to exist, and asks for the item with a failed condition.
+    IgnoreMissingItem { is_item_requested: bool },
+}
+
+impl ErrorMapping {
+    /// Returns `Ok` if the original request succeeds with an empty response.
+    pub fn map_error(self, mut error: ApiError) -> ApiResult {
+        if let (Self::IgnoreMissingItem { is_item_requested }, ErrorKind::ConditionalCheckFailed) = (self, error.kind) {
+            if error.extra_members.is_empty() {
+                return Ok(());
+            }
+            if !is_item_requested {
+                error.extra_members.clear();
+            }
+        }
+        Err(error)
+    }
 }
 
 pub(super) fn is_legacy_parameter(parameter: &str) -> bool {
@@ -254,14 +289,14 @@ fn convert_json_error(error: serde_json::Error) -> ApiError {
 }
 
 /// Returns `body` with expressions in place of its legacy parameters.
-pub(super) fn translate_request(operation: Operation, body: &[u8]) -> ApiResult<Vec<u8>> {
+pub(super) fn translate_request(operation: Operation, body: &[u8]) -> ApiResult<(Vec<u8>, ErrorMapping)> {
     require_range("size_bytes of a request with legacy parameters", body.len(), 0..=MAX_BODY_BYTES)?;
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let members = match operation {
-        Operation::BatchGetItem => translate_batch(body)?,
+    let (members, error_mapping) = match operation {
+        Operation::BatchGetItem => (translate_batch(body)?, ErrorMapping::Identity),
         _ => translate_object(operation, body)?,
     };
-    serde_json::to_vec(&members).map_err(convert_json_error)
+    Ok((serde_json::to_vec(&members).map_err(convert_json_error)?, error_mapping))
 }
 
 fn translate_batch(body: &[u8]) -> ApiResult<Members> {
@@ -271,7 +306,7 @@ fn translate_batch(body: &[u8]) -> ApiResult<Members> {
     let table_requests = parse_members(requests.get().as_bytes())?;
     require_range("length of RequestItems", table_requests.len(), 0..=MAX_TABLE_COUNT)?;
     for (table, request) in table_requests {
-        tables.insert(table, translate_object(Operation::BatchGetItem, request.get().as_bytes())?);
+        tables.insert(table, translate_object(Operation::BatchGetItem, request.get().as_bytes())?.0);
     }
     *requests = to_raw_value(&tables).map_err(convert_json_error)?;
     Ok(members)
@@ -306,7 +341,7 @@ fn remove_legacy_parameters(operation: Operation, members: &mut Members) -> ApiR
     Ok(())
 }
 
-fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<Members> {
+fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<(Members, ErrorMapping)> {
     let mut members = parse_members(object)?;
     remove_legacy_parameters(operation, &mut members)?;
     let input: LegacyInput = decode_input(object)?;
@@ -320,7 +355,21 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<Members> {
         let comparison = expectation.into_comparison(&attribute)?;
         expected.insert(attribute, comparison);
     }
-    let condition = builder.format_condition(expected, input.conditional_operator)?;
+    let mut condition = builder.format_condition(expected, input.conditional_operator)?;
+    let mut error_mapping = ErrorMapping::Identity;
+    let mut values_on_failure = input.return_values_on_condition_check_failure.unwrap_or_default();
+    let updates = collect_attributes("AttributeUpdates", input.attribute_updates)?;
+    if let Some((key_name, _)) = input.key.as_ref().and_then(|key| key.iterate_attributes().next())
+        && matches!(&*values_on_failure, "" | "NONE" | "ALL_OLD")
+        && !updates.is_empty()
+        && updates.values().all(|update| update.action == UpdateAction::Delete)
+        && (condition.is_empty() || builder.bind_condition(&condition)?.evaluate(None))
+    {
+        let existence = format!("attribute_exists({})", builder.add_name(key_name));
+        condition = if condition.is_empty() { existence } else { format!("{existence} AND ({condition})") };
+        error_mapping = ErrorMapping::IgnoreMissingItem { is_item_requested: values_on_failure == "ALL_OLD" };
+        values_on_failure = "ALL_OLD".into();
+    }
 
     let names = input.attributes_to_get.map(|names| names.into_elements("AttributesToGet", 0)).transpose()?;
     if names.as_ref().is_some_and(Vec::is_empty) {
@@ -334,7 +383,8 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<Members> {
         ("FilterExpression", builder.format_condition(filter, input.conditional_operator)?),
         ("KeyConditionExpression", builder.format_condition(key_conditions, ConditionalOperator::And)?),
         ("ProjectionExpression", paths.join(",")),
-        ("UpdateExpression", builder.format_update(collect_attributes("AttributeUpdates", input.attribute_updates)?)?),
+        ("ReturnValuesOnConditionCheckFailure", values_on_failure),
+        ("UpdateExpression", builder.format_update(updates)?),
     ];
     let placeholders = [
         ("ExpressionAttributeNames", to_raw_value(&builder.names)),
@@ -346,7 +396,7 @@ fn translate_object(operation: Operation, object: &[u8]) -> ApiResult<Members> {
     for (parameter, object) in placeholders {
         extend_parameter(&mut members, parameter, &object.map_err(convert_json_error)?)?;
     }
-    Ok(members)
+    Ok((members, error_mapping))
 }
 
 /// Adds the members of the JSON `object` to those of `parameter`, which is left out if it has none.

@@ -41,8 +41,12 @@ pub(crate) async fn execute_operation<B: Backend>(
         result => return result,
     }
     Box::pin(async {
-        let body = Arc::new(legacy::translate_request(operation, request.body)?);
-        execute_call(Call::new(server, &request.replace_body(&body), received_at), operation, output).await
+        let (body, error_mapping) = legacy::translate_request(operation, request.body)?;
+        let body = Arc::new(body);
+        let request = request.replace_body(&body);
+        let mut call = Call::new(server, &request, received_at);
+        call.error_mapping = error_mapping;
+        execute_call(call, operation, output).await
     })
     .await
 }

@@ -239,11 +239,15 @@ impl<B: Backend> Call<'_, B> {
         let write = input.bind_action(action_type, &mut memory)?;
         let table = self.resolve_written_table(&input.table_name, None).await?;
         let write = write.into_item_write(&table)?;
-        let receipt = self.submit_write(write, self.compute_identity()).await.map_err(classify_write_error)?;
-        if let Some(attributes) = receipt.old_item.or(receipt.new_item) {
+        let result = self.submit_write(write, self.compute_identity()).await.map_err(classify_write_error);
+        let (attributes, size_bytes) = match result {
+            Ok(receipt) => (receipt.old_item.or(receipt.new_item), receipt.size_bytes as usize),
+            Err(error) => self.error_mapping.map_error(error).map(|()| (None, 0))?,
+        };
+        if let Some(attributes) = attributes {
             attributes.write_json(begin_member(output, "Attributes"));
         }
-        self.record_usage(table.id, Usage::Write { size_bytes: receipt.size_bytes as usize });
+        self.record_usage(table.id, Usage::Write { size_bytes });
         self.write_capacity(capacity_mode, output);
         Ok(())
     }

@@ -250,3 +250,55 @@ fn test_legacy_add_appends_to_a_list_or_creates_it() {
         assert_eq!(response.get_error_name(), "ValidationException");
     });
 }
+
+#[test]
+fn test_legacy_deletion_keeps_the_call_id_of_its_stored_retry_record() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let members = r#""Key":{"pk":{"S":"a"},"sk":{"N":"1"}}"#;
+        let legacy_body =
+            format!(r#"{{{members},"TableName":"{TABLE}","AttributeUpdates":{{"bag":{{"Action":"DELETE"}}}}}}"#);
+        // Data directory version 4 hashes this translation.
+        let translated_body = [
+            r##"{"ConditionExpression":"attribute_exists(#0)","ExpressionAttributeNames":{"#0":"pk","#1":"bag"}"##,
+            members,
+            r#""ReturnValuesOnConditionCheckFailure":"ALL_OLD","TableName":"inventory","UpdateExpression":"REMOVE #1"}"#,
+        ];
+        fixture.requests.take();
+        for body in [legacy_body, translated_body.join(",")] {
+            fixture.send_request(encode_request("UpdateItem", &format_sdk_headers("id", 2), body)).await;
+        }
+        let call_ids = fixture.requests.take().into_iter().filter_map(|request| match request {
+            ClientRequest::Write(_, identity) => Some(identity.id),
+            _ => None,
+        });
+        let call_ids: Vec<_> = call_ids.collect();
+        assert!(matches!(call_ids[..], [first, second] if first == second), "call_ids={call_ids:?}");
+    });
+}
+
+#[test]
+fn test_legacy_deletion_succeeds_on_a_missing_item_and_returns_only_a_requested_item() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let key = build_key("a", 1);
+        let delete_bag = async |options| {
+            let updates = json!({ "bag": { "Action": "DELETE" } });
+            let input = json!({ "Key": key, "AttributeUpdates": updates, "Expected": { "gold": { "Exists": false } } });
+            fixture.call_table("UpdateItem", merge_objects(input, options)).await
+        };
+        let response = delete_bag(json!({ "ReturnValues": "ALL_NEW", "ReturnConsumedCapacity": "TOTAL" })).await;
+        assert_eq!((response.status, response.body.get("Attributes")), (200, None));
+        assert_eq!(response.body["ConsumedCapacity"]["CapacityUnits"].as_f64(), Some(1.0));
+        assert_eq!(fixture.call_table("GetItem", json!({ "Key": key })).await.body, json!({}));
+        let response = delete_bag(json!({ "ReturnValuesOnConditionCheckFailure": "ALL_NEW" })).await;
+        assert_eq!(response.get_error_name(), "ValidationException");
+
+        fixture.put_item(key.clone(), json!({ "gold": { "N": "1" } })).await;
+        for mode in ["NONE", "ALL_OLD"] {
+            let response = delete_bag(json!({ "ReturnValuesOnConditionCheckFailure": mode })).await;
+            assert_eq!(response.get_error_name(), "ConditionalCheckFailedException");
+            assert_eq!(response.body.get("Item").is_some(), mode == "ALL_OLD");
+        }
+    });
+}
