@@ -198,12 +198,15 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
     start_job(host, kind, status).await.map(Response::Job)
 }
 
+/// Returns the age of `timestamp` at `now`, if it exceeds `STALL_AGE`.
+fn measure_stall(timestamp: Timestamp, now: Timestamp) -> Option<Duration> {
+    Some(Duration::from_nanos(now.0.saturating_sub(timestamp.0))).filter(|age| *age > STALL_AGE)
+}
+
 /// Returns why a running backup is behind at `now`, if it is. A coordinator that hangs, or that cannot save
 /// its state, reports nothing itself.
 fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
-    let measure_stall = |timestamp: Timestamp| {
-        Some(Duration::from_nanos(now.0.saturating_sub(timestamp.0))).filter(|age| *age > STALL_AGE)
-    };
+    let measure_stall = |timestamp| measure_stall(timestamp, now);
     if let Some(age) = backup.round_timestamp.and_then(measure_stall) {
         let causes = "the destination or a group is slow or blocked, or a disk is full";
         let last_error = backup.problem.iter().map(|problem| format!("; the last round failed: {problem}"));
@@ -315,6 +318,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         }
         error => error,
     })?;
+    backup.record_running_nodes(host).await;
     backup.epoch = create_system_table(host, BACKUP_TABLE_NAME).await?.id;
     state.try_save(host).await
 }
@@ -349,6 +353,19 @@ async fn plan_restore(
     Ok(JobKind::Restore { point: build_archived_point(host, source, &selection), table_suffix, unexpiring_table_ids })
 }
 
+/// Returns a warning if `point`, the latest at the destination of `backup`, can lack more than a usual lag's writes at
+/// `now`. A recent point does if `backup` is behind, since it is then that of another history.
+fn explain_stale_export(backup: &Backup, point: Point, now: Timestamp) -> Option<String> {
+    let is_stale = |point: Point| measure_stall(point.timestamp, now).is_some();
+    (is_stale(point) || backup.latest_point.is_none_or(is_stale)).then(|| {
+        format!(
+            "the backup is stopped or behind, so the export has the state of time={} and can lack every later write; \
+             see `coppice backup status`",
+            crate::format_unix_time(point.unix_seconds)
+        )
+    })
+}
+
 async fn plan_export(
     host: &impl Host,
     source: Option<Location>,
@@ -357,7 +374,10 @@ async fn plan_export(
     destination: Location,
     status: &mut JobStatus,
 ) -> Result<JobKind> {
-    let Some(source) = source.or(load_backup(host).await?.map(|backup| backup.destination)) else {
+    let backup = load_backup(host).await?;
+    // The listing can be slow, and an export need not have the writes that follow its request.
+    let request_timestamp = read_timestamp(host).await?;
+    let Some(source) = source.or(backup.as_ref().map(|backup| backup.destination.clone())) else {
         return Err(BackupError::Permanent("an export reads a backup; run `coppice backup start` first".into()));
     };
     let archive = host.open_archive(&source)?;
@@ -370,6 +390,9 @@ async fn plan_export(
     };
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
     selection.check_earlier_release(&archive, &manifests, Some(table_id)).await?;
+    if let Some(backup) = backup.filter(|backup| time.is_none() && backup.destination.url == source.url) {
+        selection.caveats.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
+    }
     status.caveats = selection.caveats.clone();
     status.is_order_unverified = !selection.is_ordered();
     Ok(JobKind::Export { point: build_archived_point(host, source, &selection), table_id, destination, directory })

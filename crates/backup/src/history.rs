@@ -108,6 +108,11 @@ impl HistoryGuard {
         self.is_verified
     }
 
+    /// Like [`Self::is_verified`], but lists the manifests again. Failed rounds count towards no periodic check.
+    pub async fn is_only_writer(&self, host: &impl Host, backup: &Backup) -> bool {
+        self.is_verified && self.list_foreign_manifests(host, backup).await.is_ok_and(|names| names.is_empty())
+    }
+
     pub fn record_manifest(&mut self, name: String) {
         self.own_names.insert(name);
     }

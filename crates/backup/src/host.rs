@@ -124,6 +124,9 @@ pub trait Host {
     /// Returns the address that the node's process advertises now, which its map may not have yet.
     fn get_peer_address(&self) -> PeerAddress;
 
+    /// Returns whether the node has ever started at another address than its stored map had.
+    fn has_changed_address(&self) -> bool;
+
     /// Returns a value that a copy of the files of the node's data directory does not have.
     fn get_directory_id(&self) -> u64;
 

@@ -126,6 +126,11 @@ impl Backup {
     /// Records the identities of this node, and the registrations and the leaders that can be read at once.
     pub(crate) async fn refresh_identities(&mut self, host: &impl Host) {
         select(pin!(self.load_registrations(host)), pin!(host.sleep(REFRESH_TIMEOUT))).await;
+        self.record_running_nodes(host).await;
+    }
+
+    /// Records the identities of this node and of the leaders that answer at once.
+    pub(crate) async fn record_running_nodes(&mut self, host: &impl Host) {
         let identities = self.read_leader_identities(host).await;
         self.record_identities(identities.into_iter().chain([NodeIdentity::from_host(host)]));
     }
@@ -139,7 +144,9 @@ impl Backup {
     /// If the nodes have changed, this also discards a pending confirmation that another cluster has executed.
     pub(crate) async fn compare_nodes(&mut self, host: &impl Host) -> Result<NodeChange> {
         let own = NodeIdentity::from_host(host);
-        if self.peer_addresses.is_empty() || self.is_recorded(&own) {
+        // The state of an earlier release records no node. Its nodes are those that still have their first addresses.
+        let is_earlier_node = self.peer_addresses.is_empty() && !self.is_possible_copy && !host.has_changed_address();
+        if is_earlier_node || self.is_recorded(&own) {
             return Ok(NodeChange::Unchanged);
         }
         let reads = list_data_groups(&host.get_map()).into_iter().map(|id| self.read_identity(host, id));

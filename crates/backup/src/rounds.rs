@@ -175,7 +175,9 @@ impl<H: Host> Archiver<'_, H> {
             state.value = Some(backup.clone());
             state.save(host).await?;
             self.discard_points(&backup);
-            if result.is_ok() && backup.has_expired_objects() && self.deletion.borrow().is_idle() {
+            // A full destination fails every round until this deletion. A failed round adds no base to `backup`.
+            let is_deletion_due = backup.has_expired_objects() && self.deletion.borrow().is_idle();
+            if is_deletion_due && (result.is_ok() || history.is_only_writer(host, &backup).await) {
                 self.deletion.borrow_mut().future = Some(backup.clone().delete_expired_objects(host).boxed_local());
             }
             let divisor = if self.is_backlogged.take() && result.is_ok() { BACKLOG_INTERVAL_DIVISOR } else { 1 };

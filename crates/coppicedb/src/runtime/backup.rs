@@ -6,7 +6,7 @@ use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Resp
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, TableRecord};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, atomic::Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io, os::unix::fs::MetadataExt, path::Path};
 
@@ -63,6 +63,10 @@ impl Host for BackupHost<'_> {
 
     fn get_peer_address(&self) -> PeerAddress {
         self.0.get_shared_state().peer_address.clone()
+    }
+
+    fn has_changed_address(&self) -> bool {
+        self.0.get_shared_state().has_changed_address.load(Ordering::Relaxed)
     }
 
     fn get_machine_id(&self) -> Option<u64> {

@@ -15,6 +15,7 @@ use coppicedb_rocksdb::DiskBudget;
 use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
 use std::future::{pending, poll_fn};
+use std::sync::atomic::Ordering;
 use std::{io, path::PathBuf, sync::Arc, task::Poll, thread, time::UNIX_EPOCH};
 use tokio::sync::{mpsc, oneshot};
 
@@ -101,7 +102,9 @@ impl ShardThread {
                 check_gateway_directory(shard.get_node())?;
             }
             if index == 0 {
-                check_previous_address(shard.get_node(), &address, &address_check, &self.data_directory).await?;
+                let has_changed_address =
+                    check_previous_address(shard.get_node(), &address, &address_check, &self.data_directory).await?;
+                shared.has_changed_address.store(has_changed_address, Ordering::Relaxed);
             }
             let node_id = shard.get_node().get_node_id();
             self.transport.set_node_id(node_id);

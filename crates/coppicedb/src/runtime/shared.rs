@@ -151,6 +151,8 @@ pub struct SharedState {
     pub peer_address: PeerAddress,
     /// See [`coppicedb_backup::Host::get_directory_id`].
     pub directory_id: u64,
+    /// See [`coppicedb_backup::Host::has_changed_address`]. Shard 0 sets it when it opens.
+    pub has_changed_address: AtomicBool,
 }
 
 impl SharedState {
@@ -166,7 +168,8 @@ impl SharedState {
         for index in (0..active_shard_count).cycle().take(thread_count).chain(active_shard_count..shard_count) {
             shards[index].api_threads.push(ApiThreadState::default());
         }
-        Self { shards, active_shard_count, started_at: Instant::now(), peer_address, directory_id }
+        let has_changed_address = AtomicBool::new(false);
+        Self { shards, active_shard_count, started_at: Instant::now(), peer_address, directory_id, has_changed_address }
     }
 
     /// Includes the retired shards.

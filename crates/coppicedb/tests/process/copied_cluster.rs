@@ -101,6 +101,8 @@ fn test_copy_of_a_running_cluster_is_refused_until_it_is_separated() {
     put_item(&sandbox, 0, 3);
     assert_eq!(ORIGINAL_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 1, 3]; 3]);
     assert_eq!(COPY_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 2]; 3]);
+    let has_marker = |index| sandbox.get_path(&format!("node-{index}/address-changed")).exists();
+    assert_eq!((ORIGINAL_INDEXES.map(has_marker), COPY_INDEXES.map(has_marker)), ([false; 3], [true; 3]));
 }
 
 #[test]

@@ -214,6 +214,10 @@ impl Host for SimulatedHost {
         format!("{}{}", parse_shard_address(&address.unwrap_or_default()).0, self.address_suffix.get()).into()
     }
 
+    fn has_changed_address(&self) -> bool {
+        !self.address_suffix.get().is_empty()
+    }
+
     fn get_machine_id(&self) -> Option<u64> {
         self.machine_id.get()
     }

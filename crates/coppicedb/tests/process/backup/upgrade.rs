@@ -79,6 +79,13 @@ fn test_running_backup_continues_after_the_upgrade() {
     let sandbox = Sandbox::new();
     let expected = extract_archive(&sandbox, &[]);
     let _node = sandbox.spawn_node(0, "");
+    // The extracted directory is a copy at a new peer address, so it needs a confirmation.
+    let fetch_status = || sandbox.query_json(&sandbox.get_url(0), "backup status");
+    wait_until("the backup pauses", || {
+        fetch_status()["problem"].as_str().is_some_and(|text| text.contains("may be a copy"))
+    });
+    let destination = fetch_status()["destination"].as_str().unwrap().to_owned();
+    sandbox.expect_success(&format!("backup start --destination {destination} --endpoint {}", sandbox.get_url(0)));
     // The last release loaded tables without change records, so they are restorable only from the end of a new scan.
     let count_bases = || {
         let directory = fs::read_dir(sandbox.get_path("archive/data")).unwrap().next().unwrap().unwrap().path();
@@ -92,7 +99,7 @@ fn test_running_backup_continues_after_the_upgrade() {
         let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
         let mut latest_time = None;
         wait_until("the backup has advanced", || {
-            latest_time = sandbox.query_json(&sandbox.get_url(0), "backup status")["latest_restorable_time"].as_u64();
+            latest_time = fetch_status()["latest_restorable_time"].as_u64();
             // The archive's own times can be ahead of this machine's clock.
             latest_time.is_some_and(|time| (unix_seconds..unix_seconds + 600).contains(&time))
         });

@@ -153,7 +153,7 @@ impl BackupCheck {
         self.replace_state_text(&format!(r#""{name}":true,"#), "").await
     }
 
-    async fn replace_state_text(&self, text: &str, replacement: &str) -> Result<()> {
+    pub(super) async fn replace_state_text(&self, text: &str, replacement: &str) -> Result<()> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, b"backup", &[]);
         let item = self.simulation.read_items([key]).await.and_then(|mut items| items.pop()?);
         let content = item.as_ref().and_then(|item| item.get_attribute("content")?.as_str()).context("no state")?;

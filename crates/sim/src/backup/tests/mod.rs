@@ -11,8 +11,10 @@ mod order;
 mod points;
 mod retention;
 mod salvage;
+mod stale_exports;
 mod tokens;
 mod unavailable_groups;
+mod unrecorded_nodes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,6 +124,13 @@ impl BackupCheck {
         self.intercept_requests(|method, name| match (method, name) {
             ("LIST", "backups") => Ok(Duration::ZERO),
             _ => Err(BackupError::Transient("the test's outage".into())),
+        });
+    }
+
+    fn refuse_manifests(&self) {
+        self.intercept_requests(|method, name| match method == "PUT" && name.starts_with("manifests") {
+            true => Err(BackupError::Transient("the test refuses manifests".into())),
+            false => Ok(Duration::ZERO),
         });
     }
 

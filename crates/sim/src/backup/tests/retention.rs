@@ -78,3 +78,57 @@ fn test_fast_clock_does_not_shorten_the_retention_period() {
         check.check_restored_items(Some(time), &[1]).await.map(drop)
     });
 }
+
+impl BackupCheck {
+    fn count_objects(&self, name_part: &str) -> usize {
+        self.host.archive.objects.borrow().keys().filter(|name| name.contains(name_part)).count()
+    }
+
+    /// Returns once two bases have points, and neither has expired.
+    async fn archive_second_base(&self) -> Result<()> {
+        self.start_backup(CLOCK_TEST_RETENTION_SECONDS).await?;
+        self.sleep_seconds(CLOCK_TEST_RETENTION_SECONDS / 2 + 30).await;
+        ensure!(self.count_objects("-index-") == 2, "the second base is missing");
+        Ok(())
+    }
+}
+
+#[test]
+fn test_full_destination_deletes_only_its_expired_objects() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.archive_second_base().await?;
+        check.intercept_requests(|method, _| match method {
+            "PUT" => Err(BackupError::Transient("the destination is full".into())),
+            _ => Ok(Duration::ZERO),
+        });
+        check.wait_for_problem("the destination is full").await?;
+        check.put_item(2).await?;
+        check.sleep_seconds(60).await;
+        ensure!(check.count_objects("-index-") == 2, "a retained base is deleted");
+        check.start_backup(1).await?;
+        check.sleep_seconds(150).await;
+        let base_count = check.count_objects("-index-");
+        ensure!(base_count == 1, "base_count={base_count} after the retention period");
+        let status = check.wait_for_backup(|_| true).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check.check_restored_items(status.earliest_restorable_time, &[1]).await?;
+        check.check_restored_items(status.latest_restorable_time, &[1]).await?;
+        check.check_restored_items(None, &[1, 2]).await.map(drop)
+    });
+}
+
+#[test]
+fn test_failed_rounds_delete_nothing_that_another_cluster_extends() {
+    run_test(async |check| {
+        check.archive_second_base().await?;
+        check.refuse_manifests();
+        check.sleep_seconds(15).await;
+        futures::future::select(std::pin::pin!(check.sleep_seconds(15)), std::pin::pin!(check.extend_chain())).await;
+        check.sleep_seconds(CLOCK_TEST_RETENTION_SECONDS).await;
+        ensure!(check.count_objects("-index-") == 2, "a base of the other history is deleted");
+        Ok(())
+    });
+}

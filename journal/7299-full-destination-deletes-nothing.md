@@ -1,0 +1,12 @@
+# Bug 299: a full destination never deleted its expired objects
+
+**Found by** an independent test of the operator's tools. An S3 mock with a quota refused uploads. 100 s after the retention was lowered, the backup had sent no deletion and was still stalled.
+
+**Cause.** A deletion started only after a successful round, which needs an upload.
+
+**Fix.** It also starts after a failed round, if the coordinator has verified the history, has just saved the state, and lists no manifest of another cluster.
+A failed round records no base, so the base of the last saved manifest stays. Leases apply as before.
+
+**Cost.** One more listing after a failed round, while objects have expired. A destination that is too small for its retained objects still needs more space.
+
+**Tests.** In `crates/sim/src/backup/tests/retention.rs`: `test_full_destination_deletes_only_its_expired_objects`, and `test_failed_rounds_delete_nothing_that_another_cluster_extends` for the listing.
