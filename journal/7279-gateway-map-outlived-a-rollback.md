@@ -15,7 +15,7 @@ A table that the abandoned history had deleted was purged with its new writes, a
 
 The first fix had only the last two, and let a restarted gateway replace its stored map with the first whole one. A duplicate answer could end that wait early. Epochs have replaced it.
 
-**Cost.** Each election of the controller writes one more version, and the map has up to 64 more records, in formats of version 7. While the controller has no quorum, a restarted node frees no deleted table and learns routes only from redirects.
+**Cost.** Each election of the controller writes one more version, and the map has up to 64 more records, in formats of version 8. While the controller has no quorum, a restarted node frees no deleted table and learns routes only from redirects.
 Above 32 nodes, a node that hears only from gateways learns of a change at its next report.
 
 **Still open.** Only the controller knows which history is current, and nodes must serve without it.

@@ -18,7 +18,7 @@ Only the hybrid clocks order such a change, so the restore warns of that second'
 The list is not used if the controller's clock was over 100 ms from the sample's, if an earlier leader made one of the changes, or if it has over 64 tables. The sample is then taken again, and is dropped once its second or its four tries have ended.
 
 **Cost.** One more request for a sample that meets any change of the map. A dropped sample is a reported gap, which an earlier leader's change of a system table can now cause too.
-Frames of version 7 have one more response, `ChangedTables`. Nothing stored changes.
+Frames of version 8 have one more response, `ChangedTables`. Nothing stored changes.
 
 **Tests.** In `crates/sim/src/backup/tests/points.rs`: `test_second_with_a_table_change_has_the_write_that_preceded_it` and the three after it. Those in `crates/controller/src/controller/table_changes.rs`.
 No test shows the undone change.

@@ -474,6 +474,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [253](7253-export-to-an-unwritable-destination.md) An export to a regular file showed no error while it retried
 - [257](7257-unknown-outcome-blames-the-deadline.md) A write that raced DeleteTable reported a passed deadline
 - [258](7258-interrupted-upgrade-discards-store.md) An upgrade that was interrupted, reverted and repeated discarded the store
+- [259](7259-legacy-retry-across-the-upgrade.md) The retry of a legacy deletion applied twice across the upgrade
 - [260](7260-dead-group-stops-time-to-live.md) A group without a quorum stopped time to live for other groups' items
 - [261](7261-token-check-locks-the-token.md) A gateway that failed in a token check left the token locked
 - [262](7262-simulator-reads-withdrawn-write-early.md) The simulator judged a withdrawn write before its deadline
@@ -493,7 +494,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [276](7276-restarts-starved-time-to-live.md) Frequent restarts kept time to live from some items
 - [277](7277-throughput-changed-the-billing-mode.md) UpdateTable changed the billing mode without being asked
 - [278](7278-copy-merged-with-its-original.md) A copy of a cluster merged with the running original
-- [279](7279-gateway-map-outlived-a-rollback.md) A gateway's map outlived a rollback and purged live tables
+- [279](7279-gateway-map-outlived-a-rollback.md) A map that outlived a rollback purged live tables
 - [280](7280-copy-inherits-a-confirmation.md) A copy of a cluster inherited a pending `backup start`
 - [281](7281-tables-later-than-items.md) A restored second had a table's deletion and lacked an earlier write
 - [282](7282-expiry-scan-had-no-byte-limit.md) The scan for expired items had no limit in bytes
@@ -501,3 +502,11 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [284](7284-restarts-extend-a-token.md) Restarts keep a token beyond its lifetime
 - [285](7285-restore-spreads-tables-in-turn.md) A restore spread one table at a time
 - [286](7286-long-turns-hid-saturation.md) A node with long turns stopped reporting its saturation
+- [287](7287-restored-token-of-a-lagging-group.md) The restored tokens of a lagging group expired early
+- [288](7288-restore-keeps-an-earlier-digest.md) A restore kept the earlier transaction of a reused token
+- [289](7289-fast-clock-expires-a-lease.md) A wrong wall clock expired the lease of a running restore
+- [290](7290-slow-clock-hides-gaps.md) A slow wall clock hid gaps from `backup status`
+- [291](7291-temporary-objects-remain.md) Temporary objects of jobs were never deleted
+- [293](7293-abandoned-log-wins-an-election.md) A log that outlived a rollback won an election
+- [294](7294-stop-signal-during-the-start.md) A stop signal during the start killed the node
+- [295](7295-init-beside-a-lost-cluster.md) `init` beside a lost cluster's gateway gave wrong advice

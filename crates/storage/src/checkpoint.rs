@@ -10,7 +10,7 @@ use crate::storage::EventKind;
 use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
 
 /// Version of everything in a data directory, including the records that higher layers store; see `docs/formats.md`.
-const FORMAT_VERSION: u32 = 7;
+const FORMAT_VERSION: u32 = 8;
 
 /// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

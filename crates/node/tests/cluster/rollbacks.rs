@@ -199,13 +199,13 @@ fn test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election
 }
 
 #[test]
-#[should_panic(expected = "known issue 279")]
+#[should_panic(expected = "known issue 293")]
 fn test_data_node_that_joined_after_the_snapshot_wins_no_election_before_its_removal() {
     for seed in 0..8 {
         let (mut cluster, tables) = create_cluster_with_abandoned_logs(seed);
         cluster.start_node(EXTRA_INDEX);
         force_elections(&mut cluster);
-        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "known issue 279: seed={seed}");
+        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "known issue 293: seed={seed}");
     }
 }
 
