@@ -6,6 +6,7 @@ Each such node quarantined its intact store. On all three nodes that ended the c
 **Cause.** The fix of [bug 174](7174-killed-start-lost-manifest-copy.md) restores the saved manifest of a killed start, and assumes that nothing has opened the store since. An earlier release ignores the saved files, so they were outdated.
 
 **Fix.** They are restored only if no earlier release wrote the newest manifest. Such a manifest has records and no copy, while this build creates the copy before the first record.
+Empty manifests are skipped: the independent test of this fix left one by killing a start of 40d8802, and lost the store again.
 
 **Cost.** None.
 

@@ -55,14 +55,17 @@ fn parse_manifest_number(name: &str) -> Option<u64> {
     name.trim_end_matches(COPY_SUFFIX).strip_prefix(MANIFEST_PREFIX)?.parse().ok()
 }
 
-/// Returns whether the newest manifest has records and no copy. This release creates the copy before the first record.
+/// Returns whether the newest manifest with records has no copy. This release creates the copy before the first record.
 fn is_last_opened_by_earlier_release(directory: &Path) -> io::Result<bool> {
     let names = list_names(directory, MANIFEST_PREFIX)?;
-    let manifests = names.iter().filter_map(|name| Some((parse_manifest_number(name)?, name)));
-    match manifests.max() {
-        Some((_, name)) if !name.ends_with(COPY_SUFFIX) => Ok(fs::metadata(directory.join(name))?.len() > 0),
-        _ => Ok(false),
+    let manifests: BTreeSet<_> = names.iter().filter_map(|name| Some((parse_manifest_number(name)?, name))).collect();
+    for (_, name) in manifests.into_iter().rev() {
+        let is_copy = name.ends_with(COPY_SUFFIX);
+        if is_copy || fs::metadata(directory.join(name))?.len() > 0 {
+            return Ok(!is_copy);
+        }
     }
+    Ok(false)
 }
 
 /// Selects the newest manifest if the store has table files, and repeated reads show that `CURRENT` selects none.

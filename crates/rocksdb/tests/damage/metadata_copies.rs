@@ -76,8 +76,8 @@ fn test_start_that_is_killed_while_it_tries_a_truncated_manifest_keeps_the_copy(
         .for_each(|directory| assert_opens_whole(&Fixture { directory, expected: fixture.expected.clone() }));
 }
 
-#[test]
-fn test_killed_start_is_not_undone_after_an_earlier_release_has_used_the_store() {
+/// Returns a store that an earlier release has changed since a start of this one was killed.
+fn create_fixture_with_outdated_saved_files() -> Fixture {
     let mut fixture = Fixture::new();
     let paths = [fixture.list_files("MANIFEST").remove(0), fixture.list_files("CURRENT").remove(0)];
     let saved_files = paths.map(|path| {
@@ -91,8 +91,20 @@ fn test_killed_start_is_not_undone_after_an_earlier_release_has_used_the_store()
     // An earlier release writes no copy, and ignores the saved files.
     fixture.list_files(".copy").into_iter().for_each(|path| fs::remove_file(path).unwrap());
     saved_files.into_iter().for_each(|(path, contents)| fs::write(path, contents).unwrap());
-    assert_opens_whole(&fixture);
-    assert!(fixture.list_files("saved-").is_empty());
+    fixture
+}
+
+#[test]
+fn test_killed_start_is_not_undone_after_an_earlier_release_has_used_the_store() {
+    for has_empty_manifest in [false, true] {
+        let fixture = create_fixture_with_outdated_saved_files();
+        if has_empty_manifest {
+            // A killed start of either release can leave one.
+            fs::File::create(fixture.directory.path().join("store/MANIFEST-000999")).unwrap();
+        }
+        assert_opens_whole(&fixture);
+        assert!(fixture.list_files("saved-").is_empty());
+    }
 }
 
 #[test]
