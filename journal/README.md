@@ -510,3 +510,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [293](7293-abandoned-log-wins-an-election.md) A log that outlived a rollback won an election
 - [294](7294-stop-signal-during-the-start.md) A stop signal during the start killed the node
 - [295](7295-init-beside-a-lost-cluster.md) `init` beside a lost cluster's gateway gave wrong advice
+- [298](7298-upgraded-copy-continues-the-backup.md) A copy continued a backup whose state recorded no nodes
+- [299](7299-full-destination-deletes-nothing.md) A full destination never deleted its expired objects
+- [300](7300-stale-export.md) An export from a stopped backup gave no warning
+- [301](7301-steps-for-a-copy.md) The manual's steps for a copy used the original's variables

@@ -17,6 +17,8 @@ pub(crate) struct Report {
     pub map_position: MapPosition,
     /// Identifies the history in which the node got its replicas and `removed_nodes`.
     pub membership_position: MapPosition,
+    /// Those of the node's map.
+    pub controller_members: Vec<NodeId>,
     pub disk: DiskSpace,
     pub usage: ThreadUsage,
     pub groups: Vec<LedGroup>,

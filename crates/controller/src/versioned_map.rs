@@ -170,6 +170,15 @@ impl MapDelta {
         });
         MapEpochs(epochs.collect())
     }
+
+    /// Returns the map of this delta if that is whole, and has another history than `position`.
+    pub fn build_conflicting_map(&self, position: MapPosition) -> Option<Arc<ClusterMap>> {
+        (self.base_version == 0 && self.collect_epochs().contradicts_position(position)).then(|| {
+            let mut versioned = VersionedMap::default();
+            versioned.apply_delta(self.clone());
+            versioned.map
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default)]

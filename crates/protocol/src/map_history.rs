@@ -3,7 +3,7 @@
 //! Invariant: each leader of the controller starts an *epoch* with a random id before it answers a request. Two maps
 //! with the same epoch at a version therefore share their history up to that version.
 
-use crate::ClusterMap;
+use crate::{ClusterMap, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -46,5 +46,23 @@ impl ClusterMap {
     /// Returns whether the map at `position` is known to be this one or an ancestor of it.
     pub fn descends_from(&self, position: MapPosition) -> bool {
         position.version <= self.version && self.epochs.matches_position(position)
+    }
+
+    /// Returns the controller's voters as of its last report.
+    pub fn get_controller_members(&self) -> &[NodeId] {
+        self.groups.get(&GroupId::CONTROLLER).map_or(&[], |group| &group.members)
+    }
+
+    /// Returns whether the history of `position` prevails over this one, because this map has no majority of its
+    /// `controller_members`. That history was then not rolled back: this one comes from old disks of a minority.
+    pub fn is_superseded_by(&self, position: MapPosition, controller_members: &[NodeId]) -> bool {
+        let is_missing = |id: &&NodeId| !self.nodes.contains_key(id) || self.is_node_removed(**id);
+        let missing_count = controller_members.iter().filter(is_missing).count();
+        self.epochs.contradicts_position(position) && missing_count > 0 && 2 * missing_count >= controller_members.len()
+    }
+
+    /// See [`Self::is_superseded_by`].
+    pub fn supersedes_map(&self, other: &Self) -> bool {
+        other.is_superseded_by(self.get_position(), self.get_controller_members())
     }
 }

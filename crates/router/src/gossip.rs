@@ -75,11 +75,16 @@ impl Gossip {
     }
 
     /// Returns the answer to [`RouterMessage::GetRoutes`], or `None` if nothing changed after `cursor`.
-    pub fn get_page(&self, cache: &RouteCache, cursor: RouteCursor) -> Option<RouterMessage> {
+    pub fn get_page(&self, cache: &RouteCache, cursor: RouteCursor, map: &ClusterMap) -> Option<RouterMessage> {
         let sequence = if cursor.log_id == self.log_id { cursor.sequence } else { 0 };
         let (routes, sequence, has_more) = cache.get_changes(sequence, PAGE_ROUTE_COUNT);
         let cursor = RouteCursor { log_id: self.log_id, sequence };
-        (!routes.is_empty()).then_some(RouterMessage::Routes { routes, cursor, has_more })
+        (!routes.is_empty()).then_some(RouterMessage::Routes {
+            routes,
+            cursor,
+            has_more,
+            map_position: map.get_position(),
+        })
     }
 
     /// Records that a page ending at `cursor` arrived from `node_id`.

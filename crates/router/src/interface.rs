@@ -1,8 +1,8 @@
 //! What the router needs from its node, and what it reports.
 
 use coppicedb_protocol::{
-    AttemptId, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResult, HybridClock, Keys, Limit, MonotonicTime,
-    NodeId, Route,
+    AttemptId, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResult, HybridClock, Keys, Limit, MapPosition,
+    MonotonicTime, NodeId, Route,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -83,8 +83,8 @@ pub struct RouteCursor {
 pub enum RouterMessage {
     /// Asks for the routes that changed after the cursor.
     GetRoutes(RouteCursor),
-    /// One page of changed routes, and the cursor of its last one.
-    Routes { routes: Vec<Route>, cursor: RouteCursor, has_more: bool },
+    /// One page of changed routes, the cursor of its last one, and the position of the sender's map.
+    Routes { routes: Vec<Route>, cursor: RouteCursor, has_more: bool, map_position: MapPosition },
     /// Asks a member of the group who leads it. Answered only if the member knows.
     GetLeader(GroupId),
     /// The answer to `GetLeader`.

@@ -96,13 +96,14 @@ impl Agent {
         self.copy.durable_version == BOOTSTRAP_VERSION && self.get_map().version == BOOTSTRAP_VERSION
     }
 
-    /// Only a gateway that does not reach the controller changes its history for a peer's. Its own map can lack every
-    /// member of the controller.
+    /// A node changes its history for a peer's only if that supersedes it, or if it is a gateway that does not reach the
+    /// controller. A gateway's own map can lack every member of the controller.
     pub(super) fn handle_peer_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
         let (epochs, position) = (delta.collect_epochs(), self.get_map().get_position());
         if self.copy.versioned.can_apply(&delta) && (delta.base_version == 0 || epochs.matches_position(position)) {
-            let can_change_history =
-                self.is_in_gateway_process(&self.config.node) && !self.is_controller_reachable(now);
+            let can_change_history = (self.is_in_gateway_process(&self.config.node)
+                && !self.is_controller_reachable(now))
+                || delta.build_conflicting_map(position).is_some_and(|map| map.supersedes_map(self.get_map()));
             if epochs.contradicts_position(position) && !can_change_history {
                 // The pull stays unanswered, so that its repetitions back off.
                 return;
@@ -119,6 +120,10 @@ impl Agent {
         position: MapPosition,
         delta: Option<MapDelta>,
     ) {
+        let other_map = delta.as_ref().and_then(|delta| delta.build_conflicting_map(self.get_map().get_position()));
+        if other_map.is_some_and(|map| self.get_map().supersedes_map(&map)) {
+            return;
+        }
         self.copy.controller_position = position;
         let map = self.get_map();
         let is_applicable = |delta: &MapDelta| {
@@ -144,7 +149,7 @@ impl Agent {
         if copy.published.epochs.contradicts_position(previous_position) {
             tracing::warn!(
                 abandoned_version = previous_position.version,
-                "the cluster was rolled back; the controller's map has replaced this node's"
+                "disks were rolled back; the controller's map has replaced this node's, which had another history"
             );
             copy.removed_nodes.clear();
             copy.has_unwritten_changes = true;

@@ -131,6 +131,7 @@ impl Agent {
                 node: self.config.node.clone(),
                 map_position: self.get_map().get_position(),
                 membership_position: self.copy.membership_position,
+                controller_members: self.get_map().get_controller_members().to_vec(),
                 disk: node.get_disk_space(),
                 usage: self.reporting.usage,
                 groups: groups.clone(),

@@ -37,7 +37,9 @@ impl Controller {
     pub(super) fn apply_report(&mut self, now: MonotonicTime, report: Report) {
         let node_id = report.node.id;
         let previous = self.state.get_map().nodes.get(&node_id);
-        if previous.is_some_and(|node| node.state == NodeState::Removed) {
+        if previous.is_some_and(|node| node.state == NodeState::Removed)
+            || self.state.get_map().is_superseded_by(report.map_position, &report.controller_members)
+        {
             return;
         }
         let has_outlived_rollback = self.state.get_map().epochs.contradicts_position(report.membership_position);

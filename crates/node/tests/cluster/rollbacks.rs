@@ -243,3 +243,38 @@ fn test_running_gateway_discards_the_routes_of_the_abandoned_history() {
     table.assert_values(&mut cluster, EXTRA_INDEX, 0..ITEM_COUNT, 0);
     assert_eq!(cluster.get_node(EXTRA_INDEX).get_metrics().route_count, 0);
 }
+
+#[test]
+fn test_node_that_restarts_without_a_controller_quorum_pulls_routes() {
+    let (mut cluster, table) = create_cluster_with_gateway(3);
+    table.split_and_migrate(&mut cluster, 0);
+    cluster.advance_time(10 * SECOND);
+    (1..=EXTRA_INDEX).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(5 * SECOND);
+    cluster.start_node(EXTRA_INDEX);
+    cluster.advance_time(5 * SECOND);
+    let [expected_count, route_count] = [0, EXTRA_INDEX].map(|index| cluster.get_node(index).get_metrics().route_count);
+    assert!(route_count == expected_count && route_count > 0, "route_count={route_count} of {expected_count}");
+}
+
+#[test]
+fn test_old_disk_of_a_one_node_cluster_does_not_displace_the_nodes_that_joined_it() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 1, |_, config| config.join_addresses.clear());
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..ITEM_COUNT, 0);
+    roll_back_nodes(&mut cluster, 1, |cluster| {
+        cluster.crash_node(0);
+        cluster.configs[0].join_addresses = (0..3).map(create_address).collect();
+        cluster.start_node(0);
+        (1..3).for_each(|_| cluster.add_node());
+        cluster.advance_time(20 * SECOND);
+        cluster.wait_for_replication();
+        table.put_items(cluster, 0, 0..ITEM_COUNT, 1);
+        cluster.advance_time(3 * SECOND);
+        (1..3).for_each(|index| cluster.crash_node(index));
+        cluster.configs[0].join_addresses.clear();
+    });
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(20 * SECOND);
+    (0..3).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
+}

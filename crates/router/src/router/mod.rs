@@ -183,11 +183,15 @@ impl Router {
     /// Receives a message from the router of `sender`.
     pub fn handle_message(&mut self, context: &mut RouterContext<'_>, sender: NodeId, message: RouterMessage) {
         let reply = match message {
-            RouterMessage::GetRoutes(cursor) => self.gossip.get_page(&self.calls.routes, cursor),
+            RouterMessage::GetRoutes(cursor) => self.gossip.get_page(&self.calls.routes, cursor, context.map),
             RouterMessage::GetLeader(group_id) => {
                 context.transport.get_local_leader(group_id).map(|leader| RouterMessage::Leader(group_id, leader))
             }
-            RouterMessage::Routes { routes, cursor, has_more } => {
+            RouterMessage::Routes { routes, cursor, has_more, map_position } => {
+                // The generations of two histories are not comparable. A later pull requests the page again.
+                if context.map.epochs.contradicts_position(map_position) {
+                    return;
+                }
                 routes.into_iter().for_each(|route| self.insert_route(route, context.map));
                 return self.gossip.advance_cursor(sender, cursor, has_more, context.now);
             }
@@ -253,7 +257,7 @@ impl Router {
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         self.calls.routes.purge_tables(map);
         self.calls.flow.apply_map(map);
-        if !self.is_gossip_frozen && !map.is_unconfirmed {
+        if !self.is_gossip_frozen {
             self.gossip.choose_sources(self.node_id, map, now);
         }
     }

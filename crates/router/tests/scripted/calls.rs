@@ -126,6 +126,23 @@ fn test_unknown_outcome_at_a_table_deletion_does_not_claim_a_passed_deadline() {
 }
 
 #[test]
+fn test_routes_of_another_history_are_ignored() {
+    let mut fixture = Fixture::new();
+    fixture.map.epochs.0.insert(1, 7);
+    fixture.router.clear_routes();
+    for (epoch_id, expected_count) in [(8, 0), (7, 1)] {
+        let message = RouterMessage::Routes {
+            routes: vec![create_route(1, 2, 5)],
+            cursor: RouteCursor::default(),
+            has_more: false,
+            map_position: MapPosition { version: 1, epoch_id: Some(epoch_id) },
+        };
+        fixture.run_router(|router, context| router.handle_message(context, NodeId(2), message));
+        assert_eq!(fixture.router.get_routes().get_route_count(), expected_count);
+    }
+}
+
+#[test]
 fn test_deleted_table_is_purged() {
     let mut fixture = Fixture::new();
     fixture.map.tables.remove(&TABLE_ID);
