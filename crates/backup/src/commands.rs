@@ -7,8 +7,9 @@ use crate::gaps::{Gap, GapCause, list_gaps};
 use crate::history::{create_marker, find_later_manifest, has_other_history, list_own_markers};
 use crate::identities::list_peer_addresses;
 use crate::job::{JOB_STATE_NAME, Job, JobKind};
+use crate::job_owners::{JobOwners, generate_temporary_directory};
 use crate::loading::{NewTable, create_existence_error};
-use crate::manifest::{Point, TEMPORARY_DIRECTORY};
+use crate::manifest::Point;
 use crate::replay::ArchivedPoint;
 use crate::salvage::{SalvageStep, StagedSalvage, execute_step};
 use crate::selection::{Caveats, Selection, list_manifest_seconds};
@@ -324,7 +325,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
 }
 
 fn build_archived_point(host: &impl Host, source: Location, selection: &Selection) -> ArchivedPoint {
-    let temporary_directory = format!("{TEMPORARY_DIRECTORY}/{:016x}", host.generate_id());
+    let temporary_directory = generate_temporary_directory(host);
     ArchivedPoint {
         source,
         manifest_name: selection.manifest_name.clone(),
@@ -445,10 +446,12 @@ async fn start_job(host: &impl Host, mut kind: JobKind, status: JobStatus) -> Re
     if let JobKind::Export { destination, directory, .. } = &kind {
         write_start_marker(host, destination, directory).await?;
     }
+    let mut owners = JobOwners::default();
     if let Some(point) = kind.get_point() {
         point.write_lease(host).await?;
+        owners.record_running_nodes(host, &point.source).await;
     }
-    state.value = Job { kind: Some(kind), status, ..Job::default() };
+    state.value = Job { kind: Some(kind), status, owners, ..Job::default() };
     state.save(host).await?;
     Ok(state.value.status)
 }

@@ -7,7 +7,7 @@ use crate::cluster::{compute_backoff, list_data_groups, list_groups_of_distinct_
 use crate::points::find_backup_table;
 use crate::state::StoredState;
 use crate::task::{Task, run_task};
-use crate::{Host, Result};
+use crate::{Host, Location, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{GroupId, NodeState, PeerAddress};
 use futures_util::{StreamExt, future::join_all, future::select, stream::FuturesUnordered};
@@ -44,7 +44,7 @@ impl NodeIdentity {
     }
 
     /// A block-level copy has the same `directory_id`, so only its machine shows it.
-    fn is_same_node(&self, other: &Self) -> bool {
+    pub fn is_same_node(&self, other: &Self) -> bool {
         (&self.address, self.directory_id) == (&other.address, other.directory_id)
             && self.machine_id.zip(other.machine_id).is_none_or(|(left, right)| left == right)
     }
@@ -86,6 +86,24 @@ pub(crate) fn list_peer_addresses(host: &impl Host) -> Vec<PeerAddress> {
     addresses.take(MAX_ADDRESS_COUNT).chain([host.get_peer_address()]).collect()
 }
 
+/// Keeps the latest identity of each address in `recorded`, and at most `MAX_IDENTITY_COUNT`.
+pub(crate) fn add_identities(recorded: &mut Vec<NodeIdentity>, identities: impl IntoIterator<Item = NodeIdentity>) {
+    for identity in identities {
+        recorded.retain(|known| known.address != identity.address);
+        recorded.push(identity);
+    }
+    recorded.drain(..recorded.len().saturating_sub(MAX_IDENTITY_COUNT));
+}
+
+/// Returns the identities of some leaders that answer at once.
+pub(crate) async fn read_leader_identities(host: &impl Host, location: &Location) -> Vec<NodeIdentity> {
+    let group_ids = list_groups_of_distinct_leaders(&host.get_map(), REFRESHED_LEADER_COUNT);
+    let reads: FuturesUnordered<_> =
+        group_ids.into_iter().map(|id| run_task::<NodeIdentity>(host, location, id, &Task::ReadIdentity)).collect();
+    let results: Vec<_> = reads.take_until(host.sleep(REFRESH_TIMEOUT)).collect().await;
+    results.into_iter().flatten().collect()
+}
+
 impl Backup {
     async fn read_identity(&self, host: &impl Host, group_id: GroupId) -> Result<NodeIdentity> {
         run_task(host, &self.destination, group_id, &Task::ReadIdentity).await
@@ -96,11 +114,7 @@ impl Backup {
     }
 
     fn record_identities(&mut self, identities: impl IntoIterator<Item = NodeIdentity>) {
-        for identity in identities {
-            self.identities.retain(|known| known.address != identity.address);
-            self.identities.push(identity);
-        }
-        self.identities.drain(..self.identities.len().saturating_sub(MAX_IDENTITY_COUNT));
+        add_identities(&mut self.identities, identities);
     }
 
     /// Records each registration once, so that it never replaces a later identity. Returns all of them.
@@ -115,12 +129,8 @@ impl Backup {
         Ok(state)
     }
 
-    /// Returns the identities of some leaders that answer at once.
     async fn read_leader_identities(&self, host: &impl Host) -> Vec<NodeIdentity> {
-        let group_ids = list_groups_of_distinct_leaders(&host.get_map(), REFRESHED_LEADER_COUNT);
-        let reads: FuturesUnordered<_> = group_ids.into_iter().map(|id| self.read_identity(host, id)).collect();
-        let results: Vec<_> = reads.take_until(host.sleep(REFRESH_TIMEOUT)).collect().await;
-        results.into_iter().flatten().collect()
+        read_leader_identities(host, &self.destination).await
     }
 
     /// Records the identities of this node, and the registrations and the leaders that can be read at once.

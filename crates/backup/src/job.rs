@@ -8,6 +8,7 @@ use crate::backup_state::load_backup;
 use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
 use crate::job_cleanup::schedule_cleanup;
+use crate::job_owners::{JobOwners, claim_temporary_directory};
 use crate::lease::RENEWAL_INTERVAL;
 use crate::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables};
 use crate::manifest::Manifest;
@@ -68,6 +69,8 @@ pub(crate) struct Job {
     #[serde(default)]
     pub task_bytes: u64,
     pub failure_count: u32,
+    #[serde(default)]
+    pub owners: JobOwners,
 }
 
 impl Job {
@@ -277,6 +280,7 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
 
 /// Runs the current job to its end, or else deletes the tables that failed jobs have left.
 pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
+    claim_temporary_directory(host, &mut state).await?;
     let Some(kind) = state.value.kind.clone() else {
         return delete_abandoned_tables(host, state.value.status.job_id).await;
     };

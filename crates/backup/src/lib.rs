@@ -21,6 +21,7 @@ mod host;
 mod identities;
 mod job;
 mod job_cleanup;
+mod job_owners;
 mod lease;
 mod listing;
 mod loading;

@@ -581,3 +581,74 @@ fn test_objects_of_another_clusters_job_are_deleted_once_it_stops_renewing_its_l
         check.check_job_objects_deleted().await
     });
 }
+
+#[test]
+fn test_copy_at_new_addresses_keeps_the_objects_of_the_originals_job() {
+    check_job_on_copy(|check, id| check.host.address_suffix.set(if id == 0 { "" } else { "-copy" }));
+}
+
+#[test]
+fn test_copy_at_the_same_addresses_keeps_the_objects_of_the_originals_job() {
+    check_job_on_copy(|check, id| check.host.directory_id.set(id));
+    check_job_on_copy(|check, id| check.host.machine_id.set(Some(id)));
+}
+
+/// `set_identity` gets 0 for the original and 1 for the copy, which is also what a cluster is after a move of all nodes.
+fn check_job_on_copy(set_identity: fn(&BackupCheck, u64)) {
+    run_test(async move |check| {
+        let list_job_objects = || {
+            let objects = check.host.archive.objects.borrow();
+            let names = objects.keys().filter(|name| name.starts_with("temporary") || name.starts_with("leases"));
+            names.cloned().collect::<Vec<_>>()
+        };
+        let complete_restore = async || {
+            check.wait_for_job().await?;
+            check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await
+        };
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.execute_request(Request::BackupStop).await?;
+        check.intercept_requests(|method, _| Ok(Duration::from_secs(if method == "GET" { 2 } else { 0 })));
+        check.start_restore(None, "-copy").await?;
+        while !list_job_objects().iter().any(|name| name.starts_with("temporary")) {
+            check.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        let expected_names = list_job_objects();
+        let mut images = Vec::new();
+        let start_copy = || {
+            images.extend(check.simulation.get_world().machines.iter().map(|machine| machine.disk.create_image()));
+            set_identity(check, 1);
+        };
+        check.restart_cluster(start_copy).await;
+        complete_restore().await?;
+        check.sleep_seconds(10).await;
+        let names = list_job_objects();
+        ensure!(names == expected_names, "the copy has left names={names:?}, expected_names={expected_names:?}");
+
+        let start_original = || {
+            let world = check.simulation.get_world();
+            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+            set_identity(check, 0);
+        };
+        check.restart_cluster(start_original).await;
+        complete_restore().await?;
+        check.check_job_objects_deleted().await
+    });
+}
+
+#[test]
+fn test_restore_that_loses_its_coordinator_deletes_the_objects_of_both_runs() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.intercept_requests(|method, _| Ok(Duration::from_secs(if method == "GET" { 2 } else { 0 })));
+        check.start_restore(None, "-copy").await?;
+        while !check.host.archive.objects.borrow().keys().any(|name| name.starts_with("temporary")) {
+            check.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        let coordinator_index = check.find_coordinator()?;
+        check.simulation.get_world().stop_process(coordinator_index, Termination::PowerLoss);
+        check.wait_for_job().await?;
+        check.check_job_objects_deleted().await
+    });
+}
