@@ -652,3 +652,34 @@ fn test_restore_that_loses_its_coordinator_deletes_the_objects_of_both_runs() {
         check.check_job_objects_deleted().await
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue 303")]
+fn test_interrupted_backup_start_leaves_no_change_log_without_a_backup() {
+    run_test(async |check| {
+        check.execute_request(Request::BackupStop).await?;
+        check.sleep_seconds(30).await;
+        let request = Request::BackupStart { destination: build_location(), retention_seconds: None };
+        let host = check.host.choose_node().context("a node is down")?;
+        let start_backup = host.run_in_process(coppicedb_backup::execute_request(&host, request));
+        let interrupt_start = async {
+            let is_backup_table = |table: &Arc<TableRecord>| table.name == BACKUP_TABLE_NAME;
+            while !check.simulation.get_map().is_some_and(|map| map.tables.values().any(is_backup_table)) {
+                check.simulation.sleep_for(Duration::from_micros(100)).await;
+            }
+            check.restart_cluster(|| ()).await;
+        };
+        futures::future::join(start_backup, interrupt_start).await;
+        check.sleep_seconds(300).await;
+        let is_running = check.wait_for_backup(|_| true).await?.is_running;
+        // The groups log their changes while this table exists.
+        let is_logging = check.find_table(BACKUP_TABLE_NAME).await?.is_some();
+
+        check.put_item(1).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_until_archived().await?;
+        check.check_restored_items(None, &[1]).await?;
+        ensure!(is_running || !is_logging, "known issue 303: the groups log their changes, and no backup runs");
+        Ok(())
+    });
+}
