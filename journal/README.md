@@ -514,3 +514,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [299](7299-full-destination-deletes-nothing.md) A full destination never deleted its expired objects
 - [300](7300-stale-export.md) An export from a stopped backup gave no warning
 - [301](7301-steps-for-a-copy.md) The manual's steps for a copy used the original's variables
+- [302](7302-copy-deletes-the-objects-of-a-job.md) A copy of a cluster deleted the temporary objects of the original's restore
+- [303](7303-interrupted-backup-start.md) An interrupted `backup start` leaves the groups logging without a backup

@@ -183,7 +183,8 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
                 fetch_table(host, JOB_TABLE_NAME).await?;
             }
             let job: Job = load_state(host, JOB_STATE_NAME).await?;
-            return Ok(Response::Job(job.status));
+            let is_finished = job.status.is_finished && !job.is_deleting_objects;
+            return Ok(Response::Job(JobStatus { is_finished, ..job.status }));
         }
         Request::Restore { source, time, table_suffix } => {
             plan_restore(host, source, time, table_suffix, &mut status).await?
@@ -412,7 +413,7 @@ async fn start_job(host: &impl Host, mut kind: JobKind, status: JobStatus) -> Re
     let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, JOB_STATE_NAME).await?;
     // The command of an unfinished salvage may have been killed, so the next salvage replaces it.
     let is_replacement = state.value.is_unfinished_salvage() && matches!(kind, JobKind::Salvage(_));
-    if state.value.kind.is_some() && !is_replacement {
+    if (state.value.kind.is_some() || state.value.is_deleting_objects) && !is_replacement {
         let name = if matches!(state.value.kind, Some(JobKind::Salvage(_))) {
             "a salvage"
         } else {

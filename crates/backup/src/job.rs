@@ -7,7 +7,7 @@
 use crate::backup_state::load_backup;
 use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
-use crate::job_cleanup::schedule_cleanup;
+use crate::job_cleanup::{FIRST_DELETION_TIMEOUT, finish_first_deletion, schedule_cleanup};
 use crate::job_owners::{JobOwners, claim_temporary_directory};
 use crate::lease::RENEWAL_INTERVAL;
 use crate::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables};
@@ -71,6 +71,9 @@ pub(crate) struct Job {
     pub failure_count: u32,
     #[serde(default)]
     pub owners: JobOwners,
+    /// The first deletion of the ended job's objects is running. Its command waits, since the cluster may stop after it.
+    #[serde(default)]
+    pub is_deleting_objects: bool,
 }
 
 impl Job {
@@ -282,6 +285,7 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
 pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
     claim_temporary_directory(host, &mut state).await?;
     let Some(kind) = state.value.kind.clone() else {
+        finish_first_deletion(host, &mut state).await?;
         return delete_abandoned_tables(host, state.value.status.job_id).await;
     };
     if state.value.is_unfinished_salvage() {
@@ -305,8 +309,11 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
         schedule_cleanup(host, state.value.status.job_id, point).await?;
     }
     state.value.finish(result.err().map(|error| error.to_string()));
+    state.value.is_deleting_objects = kind.get_point().is_some();
     state.save(host).await?;
-    let Some(point) = kind.get_point() else { return Ok(()) };
-    // The cluster may be stopped right after its job.
-    point.delete_job_objects(host).await
+    if let Some(point) = kind.get_point() {
+        // The scheduled cleanup repeats a deletion that fails or times out.
+        select(pin!(point.delete_job_objects(host)), pin!(host.sleep(FIRST_DELETION_TIMEOUT))).await;
+    }
+    finish_first_deletion(host, &mut state).await
 }

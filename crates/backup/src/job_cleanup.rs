@@ -11,6 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub(crate) const CLEANUP_STATE_NAME: &str = "job-cleanup";
+/// See [`Job::is_deleting_objects`].
+pub(crate) const FIRST_DELETION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PENDING_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A task that nobody polls any more still completes its upload, so the deletion is repeated for this long.
@@ -28,6 +30,11 @@ pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &Arch
         state.value.pop_first();
     }
     state.save(host).await
+}
+
+/// Lets the command of the ended job return.
+pub(crate) async fn finish_first_deletion(host: &impl Host, state: &mut StoredState<Job>) -> Result<()> {
+    if std::mem::take(&mut state.value.is_deleting_objects) { state.save(host).await } else { Ok(()) }
 }
 
 impl ArchivedPoint {

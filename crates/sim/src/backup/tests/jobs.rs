@@ -558,6 +558,20 @@ fn test_object_that_a_task_writes_after_the_failure_of_its_job_is_deleted() {
 }
 
 #[test]
+fn test_restore_reports_its_end_only_after_the_deletion_of_its_lease() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.intercept_requests(|method, _| Ok(Duration::from_millis(if method == "DELETE" { 1_000 } else { 0 })));
+        check.start_restore(None, "-copy").await?;
+        check.wait_for_job().await?;
+        let objects = check.host.archive.objects.borrow();
+        ensure!(!objects.keys().any(|name| name.starts_with("leases")), "a lease exists after the end of its job");
+        Ok(())
+    });
+}
+
+#[test]
 fn test_objects_of_another_clusters_job_are_deleted_once_it_stops_renewing_its_lease() {
     run_test(async |check| {
         let objects = &check.host.archive.objects;
