@@ -2,7 +2,8 @@
 //!
 //! Invariant: one of a node's sources is its successor on the ring of live nodes, so every change reaches every node.
 //! With random sources alone, about one node in twenty would be no node's source. The other sources are pseudo-random,
-//! which makes the number of hops logarithmic, and stable, which keeps their cursors valid.
+//! which makes the number of hops logarithmic, and stable, which keeps their cursors valid. They are chosen again
+//! while no source has ever answered, because the map marks no node as down without the controller.
 //!
 //! A gateway-only node is no source: it creates no route, and its routes outlive a rollback of all data nodes.
 
@@ -28,11 +29,13 @@ pub(crate) struct Gossip {
     log_id: u64,
     interval: Duration,
     sources: Vec<Source>,
+    /// How often the sources were chosen again because none had answered.
+    replacement_count: u64,
 }
 
 impl Gossip {
     pub fn new(log_id: u64, interval: Duration) -> Self {
-        Self { log_id, interval, sources: Vec::new() }
+        Self { log_id, interval, sources: Vec::new(), replacement_count: 0 }
     }
 
     pub fn choose_sources(&mut self, local_id: NodeId, map: &ClusterMap, now: MonotonicTime) {
@@ -41,7 +44,8 @@ impl Gossip {
         let mut peers: Vec<NodeId> = data_nodes.map(|node| node.id).filter(|&id| id != local_id).collect();
         let successor = peers.iter().find(|&&id| id > local_id).or(peers.first()).copied();
         if peers.len() > SOURCE_COUNT {
-            let get_rank = |id: &NodeId| (Some(*id) != successor, xxh3_64_with_seed(&id.0.to_le_bytes(), local_id.0));
+            let seed = local_id.0.wrapping_add(self.replacement_count << 48);
+            let get_rank = |id: &NodeId| (Some(*id) != successor, xxh3_64_with_seed(&id.0.to_le_bytes(), seed));
             peers.select_nth_unstable_by_key(SOURCE_COUNT, get_rank);
         }
         peers.truncate(SOURCE_COUNT);
@@ -66,20 +70,27 @@ impl Gossip {
         self.sources.iter().map(|source| source.due).min()
     }
 
-    pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
+    pub fn handle_tick(&mut self, context: &mut RouterContext<'_>, local_id: NodeId) {
+        let max_interval = self.interval * MAX_INTERVAL_FACTOR;
+        let is_silent = |source: &Source| source.cursor == RouteCursor::default() && source.interval == max_interval;
+        if self.sources.iter().all(is_silent) && self.sources.iter().any(|source| source.due <= context.now) {
+            self.replacement_count += 1;
+            self.choose_sources(local_id, context.map, context.now);
+        }
         for source in self.sources.iter_mut().filter(|source| source.due <= context.now) {
             context.transport.send_message(source.node_id, RouterMessage::GetRoutes(source.cursor));
-            source.interval = (source.interval * 2).min(self.interval * MAX_INTERVAL_FACTOR);
+            source.interval = (source.interval * 2).min(max_interval);
             source.due = context.now + source.interval;
         }
     }
 
-    /// Returns the answer to [`RouterMessage::GetRoutes`], or `None` if nothing changed after `cursor`.
+    /// Returns the answer to [`RouterMessage::GetRoutes`], or `None` if `cursor` is this process's and nothing changed after it.
     pub fn get_page(&self, cache: &RouteCache, cursor: RouteCursor, map: &ClusterMap) -> Option<RouterMessage> {
-        let sequence = if cursor.log_id == self.log_id { cursor.sequence } else { 0 };
+        let is_first_pull = cursor.log_id != self.log_id;
+        let sequence = if is_first_pull { 0 } else { cursor.sequence };
         let (routes, sequence, has_more) = cache.get_changes(sequence, PAGE_ROUTE_COUNT);
         let cursor = RouteCursor { log_id: self.log_id, sequence };
-        (!routes.is_empty()).then_some(RouterMessage::Routes {
+        (is_first_pull || !routes.is_empty()).then_some(RouterMessage::Routes {
             routes,
             cursor,
             has_more,

@@ -265,7 +265,7 @@ impl Router {
     /// Runs the timers that are due. It is cheap enough to call in every turn.
     pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
         self.calls.handle_tick(context);
-        self.gossip.handle_tick(context);
+        self.gossip.handle_tick(context, self.node_id);
         self.serve_waiting_requests(context);
         while let Some(attempt) = self.attempt_checks.find_timed_out_attempt(context.now)
             && let Some((ledger_key, keys)) = self.attempt_checks.remove_check(attempt)

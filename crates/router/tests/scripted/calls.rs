@@ -143,6 +143,29 @@ fn test_routes_of_another_history_are_ignored() {
 }
 
 #[test]
+fn test_silent_gossip_sources_are_replaced_until_one_answers() {
+    for live_id in (2..=12).map(NodeId) {
+        let [mut fixture, mut peer] =
+            [NodeId(1), live_id].map(|id| Fixture::without_routes(&RouterConfig::default(), id, create_map(12)));
+        fixture.router.apply_map(&fixture.map, fixture.now);
+        for step_index in 0..620 {
+            // The peer stays a source although it had no route at first.
+            if step_index == 600 {
+                peer.router.insert_route(create_route(1, 2, 5), &peer.map);
+            }
+            fixture.advance_time(100);
+            for (_, message) in fixture.transport.messages.drain(..).filter(|(id, _)| *id == live_id) {
+                peer.run_router(|router, context| router.handle_message(context, NodeId(1), message));
+            }
+            for (_, message) in peer.transport.messages.drain(..) {
+                fixture.run_router(|router, context| router.handle_message(context, live_id, message));
+            }
+        }
+        assert_eq!(fixture.router.get_routes().get_route_count(), 1, "live_id={live_id}");
+    }
+}
+
+#[test]
 fn test_deleted_table_is_purged() {
     let mut fixture = Fixture::new();
     fixture.map.tables.remove(&TABLE_ID);
