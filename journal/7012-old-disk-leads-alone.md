@@ -17,3 +17,6 @@ Two tests required the flag to trust the disk, which is this bug. `test_no_switc
 Both need an operator to restore a copy, and the manual says to use an empty disk instead.
 
 **Test.** `test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value` in `crates/node/tests/cluster/reboots.rs` is expected to fail.
+
+**A worse effect,** which the independent test of the fix of bug 279 showed on 40d8802 too. If a one-node copy takes writes before its peers return, it logs them in a term that the original also used. Raft then takes its log for a matching one,
+and once it leads, about half of the cluster's later writes were undone on all replicas. Discarding the replicas of a node whose map is superseded was not tried; its log can match before that map arrives.

@@ -17,14 +17,15 @@ The first fix had only the last two, and let a restarted gateway replace its sto
 
 **Regressions.** The independent test of the epochs found two, each of which now has a test:
 - An unconfirmed map pulled no routes, so a node that restarted without the quorums of the controller and of a root group could not reach that table's other groups. It now pulls them, and ignores a page from another history.
-- A node on a disk from its one-node period replaced the maps of the two later nodes and removed them, so that all three served old data. A history now displaces another only if its nodes are a majority of that one's controller.
+- A node on a disk from its one-node period replaced the maps of the two later nodes and removed them, so that all three served old data. A one-node history now yields to one in which it has grown.
+  At first any history yielded whose nodes were no majority of the other's controller. The next independent test replaced two disks after a rollback, and the abandoned map then displaced the live one.
 
 **Cost.** Each election of the controller writes one more version, and the map has up to 64 more records, in formats of version 8. While the controller has no quorum, a restarted node frees no deleted table.
 Above 32 nodes, a node that hears only from gateways learns of a change at its next report.
 
 **Still open.** Only the controller knows which history is current, and nodes must serve without it.
 - Until the controller answers it, a node uses an abandoned map for its clients, so it can miss a table or use another table's id. So does a restored node that has pulled that map.
-- If half of the abandoned controller's members joined after the snapshot, the rollback looks like old disks of a minority. The abandoned map then stays, and spreads.
+- A rollback to a one-node cluster that had grown looks like one old disk. The abandoned map then stays, and spreads.
 - The logs of a data node that joined after the snapshot are [bug 293](7293-abandoned-log-wins-an-election.md).
 
 The safe procedure is to stop all nodes, and to empty the directory of every gateway and of every node without a snapshot, before any node starts.

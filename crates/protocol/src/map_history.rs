@@ -53,12 +53,15 @@ impl ClusterMap {
         self.groups.get(&GroupId::CONTROLLER).map_or(&[], |group| &group.members)
     }
 
-    /// Returns whether the history of `position` prevails over this one, because this map has no majority of its
-    /// `controller_members`. That history was then not rolled back: this one comes from old disks of a minority.
+    /// Returns whether this is the map of a one-node cluster that has grown in the history of `position`, whose controller
+    /// has `controller_members`. One old disk can start such a history, whereas any other takes a rollback of all disks.
     pub fn is_superseded_by(&self, position: MapPosition, controller_members: &[NodeId]) -> bool {
         let is_missing = |id: &&NodeId| !self.nodes.contains_key(id) || self.is_node_removed(**id);
         let missing_count = controller_members.iter().filter(is_missing).count();
-        self.epochs.contradicts_position(position) && missing_count > 0 && 2 * missing_count >= controller_members.len()
+        self.get_controller_members().len() == 1
+            && self.epochs.contradicts_position(position)
+            && missing_count > 0
+            && 2 * missing_count >= controller_members.len()
     }
 
     /// See [`Self::is_superseded_by`].

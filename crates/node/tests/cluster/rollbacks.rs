@@ -278,3 +278,22 @@ fn test_old_disk_of_a_one_node_cluster_does_not_displace_the_nodes_that_joined_i
     cluster.advance_time(20 * SECOND);
     (0..3).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
 }
+
+#[test]
+fn test_abandoned_map_does_not_displace_a_cluster_that_has_since_replaced_its_nodes() {
+    let (mut cluster, table) = create_cluster(1);
+    abandon_data_node(&mut cluster, |cluster| {
+        (0..100).for_each(|index| _ = Table::create_dated_table(cluster, &format!("other{index}"), Duration::ZERO));
+        delete_table(cluster);
+    });
+    for index in 1..3 {
+        cluster.crash_node(index);
+        cluster.disks[index].restore_image(&Default::default());
+        cluster.start_node(index);
+        cluster.advance_time(20 * SECOND);
+        cluster.wait_for_replication();
+    }
+    cluster.start_node(EXTRA_INDEX);
+    cluster.advance_time(20 * SECOND);
+    assert!((0..3).all(|index| can_read_items(&mut cluster, &table, index)));
+}
