@@ -8,6 +8,7 @@
 
 **Regression.** The lease was now deleted last, after the command had returned. The independent test of this fix stopped a cluster right after its restore, and the lease then suspended the source's retention.
 A job now reports its end only after the first deletion, or after a minute of it (`test_restore_reports_its_end_only_after_the_deletion_of_its_lease`).
+A new coordinator repeats that deletion, which the next independent test found missing (`test_next_coordinator_deletes_the_lease_before_it_reports_the_end`).
 
 **Cost.** Two listings every 5 s for at least ten minutes after a job, during which the cluster keeps the source's key. A lost cluster's objects stay if no backup runs to that source, as does an upload that ends later still. Empty directories stay too.
 

@@ -8,3 +8,5 @@
 That includes stalled and paused backups. The exit status stays 0, because the result is the state of the second that the command reports.
 
 **Test.** `test_export_of_the_latest_time_warns_if_the_backup_is_behind` in `crates/sim/src/backup/tests/stale_exports.rs`.
+
+The independent test of this fix found that a trailing slash in `--source` suppressed the warning. The test now gives one.

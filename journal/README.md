@@ -516,3 +516,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [301](7301-steps-for-a-copy.md) The manual's steps for a copy used the original's variables
 - [302](7302-copy-deletes-the-objects-of-a-job.md) A copy of a cluster deleted the temporary objects of the original's restore
 - [303](7303-interrupted-backup-start.md) An interrupted `backup start` leaves the groups logging without a backup
+- [304](7304-refused-job-leaves-its-lease.md) A refused job left its lease
+- [305](7305-all-gossip-sources-down.md) A restarted shard learned no routes if its three sources were down

@@ -392,7 +392,9 @@ async fn plan_export(
     };
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
     selection.check_earlier_release(&archive, &manifests, Some(table_id)).await?;
-    if let Some(backup) = backup.filter(|backup| time.is_none() && backup.destination.url == source.url) {
+    if let Some(backup) = backup.filter(|backup| {
+        time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
+    }) {
         selection.caveats.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
     }
     status.caveats = selection.caveats.clone();
@@ -449,10 +451,15 @@ async fn start_job(host: &impl Host, mut kind: JobKind, status: JobStatus) -> Re
     }
     let mut owners = JobOwners::default();
     if let Some(point) = kind.get_point() {
-        point.write_lease(host).await?;
         owners.record_running_nodes(host, &point.source).await;
+        point.write_lease(host).await?;
     }
     state.value = Job { kind: Some(kind), status, owners, ..Job::default() };
-    state.save(host).await?;
-    Ok(state.value.status)
+    if state.try_save(host).await? {
+        return Ok(state.value.status);
+    }
+    if let Some(point) = state.value.kind.as_ref().and_then(JobKind::get_point) {
+        point.delete_leases(&host.open_archive(&point.source)?).await?;
+    }
+    Err(BackupError::Transient("another restore, import, export or salvage has started or ended meanwhile".into()))
 }

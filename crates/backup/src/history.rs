@@ -108,9 +108,14 @@ impl HistoryGuard {
         self.is_verified
     }
 
-    /// Like [`Self::is_verified`], but lists the manifests again. Failed rounds count towards no periodic check.
-    pub async fn is_only_writer(&self, host: &impl Host, backup: &Backup) -> bool {
-        self.is_verified && self.list_foreign_manifests(host, backup).await.is_ok_and(|names| names.is_empty())
+    /// Checks what successful rounds would have shown: the destination has the marker and the last manifest of `backup`,
+    /// and no other writer.
+    pub async fn can_delete_after_failure(&self, host: &impl Host, backup: &Backup) -> Result<bool> {
+        let Some(name) = backup.manifest_name.as_ref().filter(|_| self.is_verified) else { return Ok(false) };
+        let archive = host.open_archive(&backup.destination)?;
+        backup.get_names(backup.get_manifest_number()).check_marker(&archive).await?;
+        Manifest::read_object(&archive, name).await?;
+        Ok(self.list_foreign_manifests(host, backup).await?.is_empty())
     }
 
     pub fn record_manifest(&mut self, name: String) {

@@ -7,7 +7,7 @@
 use crate::backup_state::load_backup;
 use crate::cluster::list_data_groups;
 use crate::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
-use crate::job_cleanup::{FIRST_DELETION_TIMEOUT, finish_first_deletion, schedule_cleanup};
+use crate::job_cleanup::{finish_first_deletion, schedule_cleanup};
 use crate::job_owners::{JobOwners, claim_temporary_directory};
 use crate::lease::RENEWAL_INTERVAL;
 use crate::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables};
@@ -311,9 +311,5 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
     state.value.finish(result.err().map(|error| error.to_string()));
     state.value.is_deleting_objects = kind.get_point().is_some();
     state.save(host).await?;
-    if let Some(point) = kind.get_point() {
-        // The scheduled cleanup repeats a deletion that fails or times out.
-        select(pin!(point.delete_job_objects(host)), pin!(host.sleep(FIRST_DELETION_TIMEOUT))).await;
-    }
     finish_first_deletion(host, &mut state).await
 }

@@ -7,12 +7,14 @@ use crate::listing::delete_objects;
 use crate::replay::ArchivedPoint;
 use crate::state::{StoredState, load_state, open_state_table};
 use crate::{BackupError, Host, Result};
+use futures_util::future::select;
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 
 pub(crate) const CLEANUP_STATE_NAME: &str = "job-cleanup";
 /// See [`Job::is_deleting_objects`].
-pub(crate) const FIRST_DELETION_TIMEOUT: Duration = Duration::from_secs(60);
+const FIRST_DELETION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PENDING_COUNT: usize = 16;
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A task that nobody polls any more still completes its upload, so the deletion is repeated for this long.
@@ -32,9 +34,17 @@ pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &Arch
     state.save(host).await
 }
 
-/// Lets the command of the ended job return.
+/// Tries to delete the objects of the ended job, and then lets its command return.
 pub(crate) async fn finish_first_deletion(host: &impl Host, state: &mut StoredState<Job>) -> Result<()> {
-    if std::mem::take(&mut state.value.is_deleting_objects) { state.save(host).await } else { Ok(()) }
+    if !std::mem::take(&mut state.value.is_deleting_objects) {
+        return Ok(());
+    }
+    let cleanups: PendingCleanups = load_state(host, CLEANUP_STATE_NAME).await?;
+    if let Some(point) = cleanups.get(&state.value.status.job_id) {
+        // `run_cleanups` repeats a deletion that fails or times out.
+        select(pin!(point.delete_job_objects(host)), pin!(host.sleep(FIRST_DELETION_TIMEOUT))).await;
+    }
+    state.save(host).await
 }
 
 impl ArchivedPoint {

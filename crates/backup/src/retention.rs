@@ -28,16 +28,18 @@ pub(crate) struct RetainedBase {
     pub age_ms: Option<u64>,
 }
 
-/// Appends `base` to `bases`, unless the last one is the same or recent. An omitted base is deleted with the one before
-/// it.
+/// Makes `base` the last of `bases`. It replaces a last one that closely follows its predecessor, with which that one is
+/// then deleted.
 pub(crate) fn record_base(bases: &mut Vec<RetainedBase>, base: RetainedBase, retention_seconds: u64) {
-    let is_superseded = |last: &RetainedBase| {
-        last.first_manifest_number != base.first_manifest_number
-            && last.first_unix_seconds.abs_diff(base.first_unix_seconds) >= retention_seconds / DELETIONS_PER_PERIOD
-    };
-    if bases.last().is_none_or(is_superseded) {
-        bases.push(base);
+    if bases.last().is_some_and(|last| last.first_manifest_number == base.first_manifest_number) {
+        return;
     }
+    if let [.., previous, last] = &bases[..]
+        && previous.first_unix_seconds.abs_diff(last.first_unix_seconds) < retention_seconds / DELETIONS_PER_PERIOD
+    {
+        bases.pop();
+    }
+    bases.push(base);
 }
 
 impl Backup {
@@ -104,6 +106,7 @@ mod tests {
             };
             record_base(&mut bases, base, RETENTION_SECONDS);
         }
+        assert_eq!(bases.pop().map(|base| base.first_unix_seconds), Some(RETENTION_SECONDS - 60));
         assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD);
     }
 

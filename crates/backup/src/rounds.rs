@@ -177,7 +177,8 @@ impl<H: Host> Archiver<'_, H> {
             self.discard_points(&backup);
             // A full destination fails every round until this deletion. A failed round adds no base to `backup`.
             let is_deletion_due = backup.has_expired_objects() && self.deletion.borrow().is_idle();
-            if is_deletion_due && (result.is_ok() || history.is_only_writer(host, &backup).await) {
+            if is_deletion_due && (result.is_ok() || history.can_delete_after_failure(host, &backup).await == Ok(true))
+            {
                 self.deletion.borrow_mut().future = Some(backup.clone().delete_expired_objects(host).boxed_local());
             }
             let divisor = if self.is_backlogged.take() && result.is_ok() { BACKLOG_INTERVAL_DIVISOR } else { 1 };

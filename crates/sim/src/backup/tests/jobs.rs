@@ -17,6 +17,12 @@ impl BackupCheck {
         Ok(())
     }
 
+    fn check_leases_deleted(&self) -> Result<()> {
+        let objects = self.host.archive.objects.borrow();
+        ensure!(!objects.keys().any(|name| name.starts_with("leases")), "a lease exists after the end of its job");
+        Ok(())
+    }
+
     pub(super) fn delay_data_reads(&self, seconds: u64) {
         let is_data_read = |method: &str, name: &str| method == "GET" && name.starts_with("data");
         self.intercept_requests(move |method, name| {
@@ -565,9 +571,43 @@ fn test_restore_reports_its_end_only_after_the_deletion_of_its_lease() {
         check.intercept_requests(|method, _| Ok(Duration::from_millis(if method == "DELETE" { 1_000 } else { 0 })));
         check.start_restore(None, "-copy").await?;
         check.wait_for_job().await?;
-        let objects = check.host.archive.objects.borrow();
-        ensure!(!objects.keys().any(|name| name.starts_with("leases")), "a lease exists after the end of its job");
-        Ok(())
+        check.check_leases_deleted()
+    });
+}
+
+#[test]
+fn test_next_coordinator_deletes_the_lease_before_it_reports_the_end() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        let is_deleting = std::rc::Rc::new(Cell::new(false));
+        let has_deletion_started = is_deleting.clone();
+        check.intercept_requests(move |method, name| {
+            let is_deletion = method == "DELETE" && name.starts_with("leases");
+            is_deleting.set(is_deleting.get() || is_deletion);
+            Ok(Duration::from_secs(if is_deletion { 15 } else { 0 }))
+        });
+        check.start_restore(None, "-copy").await?;
+        while !has_deletion_started.get() {
+            check.sleep_seconds(1).await;
+        }
+        check.restart_cluster(|| {}).await;
+        check.wait_for_job().await?;
+        check.check_leases_deleted()
+    });
+}
+
+#[test]
+fn test_restore_that_loses_to_a_concurrent_one_leaves_no_lease() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.intercept_requests(|method, name| {
+            Ok(Duration::from_secs((method == "PUT" && name.starts_with("leases")).into()))
+        });
+        futures::future::try_join(check.start_restore(None, "-first"), check.start_restore(None, "-second")).await?;
+        check.wait_for_job().await?;
+        check.check_job_objects_deleted().await
     });
 }
 

@@ -132,3 +132,18 @@ fn test_failed_rounds_delete_nothing_that_another_cluster_extends() {
         Ok(())
     });
 }
+
+#[test]
+fn test_failed_rounds_delete_nothing_while_the_last_manifest_is_missing() {
+    run_test(async |check| {
+        check.archive_second_base().await?;
+        check.refuse_manifests();
+        check.sleep_seconds(15).await;
+        let objects = &check.host.archive.objects;
+        let last_name = objects.borrow().keys().filter(|name| name.starts_with("manifests")).max().cloned();
+        objects.borrow_mut().remove(&last_name.context("the backup has no manifest")?);
+        check.sleep_seconds(CLOCK_TEST_RETENTION_SECONDS + 60).await;
+        ensure!(check.count_objects("-index-") == 2, "the earlier base is deleted");
+        Ok(())
+    });
+}

@@ -5,7 +5,10 @@ use super::*;
 impl BackupCheck {
     async fn check_export_warning(&self, case: &str, time: Option<u64>, expected_count: usize) -> Result<()> {
         let (table, destination) = (TABLE_NAME.into(), build_location());
-        self.execute_request(Request::Export { source: None, time, table, destination }).await?;
+        let mut source = build_location();
+        source.url.push('/');
+        let source = (case == "trailing slash").then_some(source);
+        self.execute_request(Request::Export { source, time, table, destination }).await?;
         let warnings = self.wait_for_job().await?.caveats.warnings;
         ensure!(warnings.len() == expected_count, "case={case} has warnings={warnings:?}");
         Ok(())
@@ -22,6 +25,7 @@ fn test_export_of_the_latest_time_warns_if_the_backup_is_behind() {
         check.check_export_warning("stalled", None, 1).await?;
         check.execute_request(Request::BackupStop).await?;
         check.check_export_warning("stopped", None, 1).await?;
+        check.check_export_warning("trailing slash", None, 1).await?;
         check.check_export_warning("explicit time", time, 0).await?;
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.check_export_warning("restarted", None, 1).await?;
