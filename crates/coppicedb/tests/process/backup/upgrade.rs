@@ -5,7 +5,7 @@
 //! changed more items. `expected.json` has what its Scans returned.
 
 use crate::client::Client;
-use crate::harness::{Cluster, Sandbox, wait_until};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, fs, process::Command, time::UNIX_EPOCH};
@@ -14,6 +14,7 @@ const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/c
 /// Only the destination of a backup of that commit, during which one trade with a token added 100 gold.
 const TRADE_ARCHIVE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4-trade.tar.gz");
+const ARCHIVED_PEER_ADDRESS: &str = "127.0.0.1:17530";
 const LAST_ARCHIVED_TIME: u64 = 1_799_419_776;
 
 #[derive(Deserialize)]
@@ -78,14 +79,28 @@ fn test_new_cluster_restores_the_backup_of_the_last_release() {
 fn test_running_backup_continues_after_the_upgrade() {
     let sandbox = Sandbox::new();
     let expected = extract_archive(&sandbox, &[]);
+    // The node has no peer that would dial the advertised address.
+    let peer_port = sandbox.first_port + PEER_PORT_OFFSET;
+    let _node =
+        sandbox.spawn_node(0, &format!("--peer-listen 127.0.0.1:{peer_port} --advertise {ARCHIVED_PEER_ADDRESS}"));
+    assert_backup_continues(&sandbox, &expected);
+}
+
+#[test]
+fn test_running_backup_needs_a_confirmation_after_an_upgrade_at_a_new_address() {
+    let sandbox = Sandbox::new();
+    let expected = extract_archive(&sandbox, &[]);
     let _node = sandbox.spawn_node(0, "");
-    // The extracted directory is a copy at a new peer address, so it needs a confirmation.
     let fetch_status = || sandbox.query_json(&sandbox.get_url(0), "backup status");
     wait_until("the backup pauses", || {
         fetch_status()["problem"].as_str().is_some_and(|text| text.contains("may be a copy"))
     });
     let destination = fetch_status()["destination"].as_str().unwrap().to_owned();
     sandbox.expect_success(&format!("backup start --destination {destination} --endpoint {}", sandbox.get_url(0)));
+    assert_backup_continues(&sandbox, &expected);
+}
+
+fn assert_backup_continues(sandbox: &Sandbox, expected: &Expected) {
     // The last release loaded tables without change records, so they are restorable only from the end of a new scan.
     let count_bases = || {
         let directory = fs::read_dir(sandbox.get_path("archive/data")).unwrap().next().unwrap().unwrap().path();
@@ -99,7 +114,7 @@ fn test_running_backup_continues_after_the_upgrade() {
         let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
         let mut latest_time = None;
         wait_until("the backup has advanced", || {
-            latest_time = fetch_status()["latest_restorable_time"].as_u64();
+            latest_time = sandbox.query_json(&sandbox.get_url(0), "backup status")["latest_restorable_time"].as_u64();
             // The archive's own times can be ahead of this machine's clock.
             latest_time.is_some_and(|time| (unix_seconds..unix_seconds + 600).contains(&time))
         });
@@ -107,8 +122,8 @@ fn test_running_backup_continues_after_the_upgrade() {
     };
     wait_until("the tables are scanned again", || count_bases() == 2);
     wait_until_archived();
-    assert_restored(&sandbox, wait_until_archived(), &expected.final_tables);
-    assert_archived_seconds(&sandbox, &expected);
+    assert_restored(sandbox, wait_until_archived(), &expected.final_tables);
+    assert_archived_seconds(sandbox, expected);
     assert_eq!(fs::read_dir(sandbox.get_path("archive/manifests")).unwrap().count(), 1);
 }
 
