@@ -11,5 +11,6 @@ A failed round records no base, so the base of the last saved manifest stays. Le
 
 **The independent test of this fix** found a regression and a gap. After a rollback of the destination, the deletion removed its only restorable scan, so it now also reads the marker and the last manifest
 (`test_failed_rounds_delete_nothing_while_the_last_manifest_is_missing`). And the list of bases could omit the latest one, so that a lower retention freed nothing; it now always has it.
+That at first dropped the base before it too readily, which the next independent test noticed as a later deletion (`test_distant_base_replaces_no_earlier_one`).
 
 **Tests.** In `crates/sim/src/backup/tests/retention.rs`: `test_full_destination_deletes_only_its_expired_objects`, and `test_failed_rounds_delete_nothing_that_another_cluster_extends` for the listing.

@@ -8,4 +8,7 @@
 
 **Cost.** One empty page for each new source.
 
+**Still open.** The independent test of this fix showed that sources stay if one has ever answered: one that died later, or an equally empty shard of the same process (2 of 141 restarts).
+A source without changes sends nothing, so detecting that needs an answer to every pull, which was not tried. `test_gossip_sources_that_stop_answering_are_replaced` is expected to fail.
+
 **Test.** `test_silent_gossip_sources_are_replaced_until_one_answers` in `crates/router/tests/scripted/calls.rs`.

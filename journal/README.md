@@ -518,3 +518,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [303](7303-interrupted-backup-start.md) An interrupted `backup start` leaves the groups logging without a backup
 - [304](7304-refused-job-leaves-its-lease.md) A refused job left its lease
 - [305](7305-all-gossip-sources-down.md) A restarted shard learned no routes if its three sources were down
+- [306](7306-inspection-creates-a-purged-root.md) An inspection created the root of a deleted table again

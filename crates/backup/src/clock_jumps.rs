@@ -22,7 +22,7 @@ const JUMPS_STATE_NAME: &str = "clock-jumps";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Right clocks jump too, because each new leader can be 50 ms ahead.
 const MIN_JUMP: Duration = Duration::from_secs(1);
-/// A process starts at its wall clock, and has caught up with the nodes that it reaches after this time.
+/// A process starts at its wall clock, and has caught up this long after the backup's group has first answered it.
 const START_DELAY: Duration = Duration::from_secs(1);
 /// The pause of an ordered point can cause a jump for this long after its timestamp.
 const MAX_PAUSE_LAG: Duration = Duration::from_secs(1);
@@ -32,6 +32,8 @@ const REPORT_DELAY: Duration = Duration::from_secs(1);
 const OUTAGE_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// This many unordered points are pending only after an outage.
 const MIN_OUTAGE_POINT_COUNT: usize = 12;
+/// A process that has watched its clock for longer reports no start of that, so that many nodes have equal reports.
+const MAX_REPORTED_WATCH_DURATION: Duration = Duration::from_secs(120);
 const MAX_JUMP_COUNT: usize = 64;
 
 /// The times are whole seconds of the hybrid clock after the jump, so that many nodes have equal reports.
@@ -42,6 +44,8 @@ struct ClockJump {
     /// An ordered point before this time was complete before the jump.
     start_seconds: u64,
     size_seconds: u64,
+    /// The first reading of the process, by its clock before the jump, or 0. The jump says nothing about earlier points.
+    watch_start_seconds: u64,
 }
 
 fn convert_to_seconds(timestamp: Timestamp) -> u64 {
@@ -56,13 +60,15 @@ struct ClockReading {
     ended_at: Duration,
 }
 
-fn detect_jump(earlier: ClockReading, later: ClockReading) -> Option<ClockJump> {
+fn detect_jump(first: ClockReading, earlier: ClockReading, later: ClockReading) -> Option<ClockJump> {
     let elapsed = later.ended_at - earlier.started_at;
     let size = later.hybrid_time.checked_sub(earlier.hybrid_time + elapsed).filter(|&size| size >= MIN_JUMP)?;
+    let is_recent_watch = later.ended_at - first.started_at < MAX_REPORTED_WATCH_DURATION;
     Some(ClockJump {
         end_seconds: later.hybrid_time.as_secs() + 1,
         start_seconds: later.hybrid_time.saturating_sub(elapsed + MAX_PAUSE_LAG).as_secs(),
         size_seconds: size.as_secs_f64().round() as u64,
+        watch_start_seconds: if is_recent_watch { first.hybrid_time.as_secs() } else { 0 },
     })
 }
 
@@ -110,7 +116,12 @@ impl ClockJumps {
     /// `upper_bound_ms` is that of the groups' offsets, and tells whether the point's own clock was the one behind.
     pub fn find_disagreement(&self, samples: &VecDeque<Sample>, index: usize, upper_bound_ms: i64) -> Option<i64> {
         let point = Some(&samples[index]).filter(|sample| !sample.is_ordered)?.point;
-        let mut jumps = self.0.iter().filter(|jump| convert_to_seconds(point.timestamp) < jump.end_seconds).peekable();
+        let point_seconds = convert_to_seconds(point.timestamp);
+        let mut jumps = self
+            .0
+            .iter()
+            .filter(|jump| (jump.watch_start_seconds..jump.end_seconds).contains(&point_seconds))
+            .peekable();
         jumps.peek()?;
         let next_ordered = samples.range(index..).find(|sample| sample.is_ordered);
         let ordered_seconds = next_ordered.map_or(u64::MAX, |sample| convert_to_seconds(sample.point.timestamp));
@@ -121,10 +132,23 @@ impl ClockJumps {
     }
 }
 
+/// Returns once the group that stores the points has answered, which puts the hybrid clock above all stored points.
+async fn wait_for_backup_group(host: &impl Host) {
+    loop {
+        if let Some(table_id) = find_backup_table(host)
+            && StoredState::<ClockJumps>::load(host, table_id, JUMPS_STATE_NAME).await.is_ok()
+        {
+            return;
+        }
+        host.sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Adds this node's jumps to `unstored` while a backup runs, for ever.
 async fn watch_clock(host: &impl Host, unstored: &RefCell<ClockJumps>) {
+    wait_for_backup_group(host).await;
     host.sleep(START_DELAY).await;
-    let mut previous = None;
+    let (mut first, mut previous) = (None, None);
     loop {
         let started_at = host.read_monotonic_clock();
         if find_backup_table(host).is_none() {
@@ -132,7 +156,8 @@ async fn watch_clock(host: &impl Host, unstored: &RefCell<ClockJumps>) {
         } else if let Ok(timestamp) = read_timestamp(host).await {
             let (hybrid_time, ended_at) = (Duration::from_nanos(timestamp.0), host.read_monotonic_clock());
             let reading = ClockReading { started_at, hybrid_time, ended_at };
-            if let Some(jump) = previous.replace(reading).and_then(|previous| detect_jump(previous, reading)) {
+            let first = *first.get_or_insert(reading);
+            if let Some(jump) = previous.replace(reading).and_then(|previous| detect_jump(first, previous, reading)) {
                 unstored.borrow_mut().insert_jump(jump);
             }
         }
@@ -169,17 +194,21 @@ mod tests {
         ClockReading { started_at, hybrid_time, ended_at }
     }
 
+    fn detect_first_jump(earlier: ClockReading, later: ClockReading) -> Option<ClockJump> {
+        detect_jump(earlier, earlier, later)
+    }
+
     #[test]
     fn test_slow_reading_is_no_jump() {
-        assert_eq!(detect_jump(build_reading(0, 100_000, 5_000), build_reading(5_250, 110_000, 10_000)), None);
-        let expected = ClockJump { start_seconds: 102, end_seconds: 104, size_seconds: 3 };
-        assert_eq!(detect_jump(build_reading(0, 100_000, 0), build_reading(250, 103_250, 250)), Some(expected));
+        assert_eq!(detect_first_jump(build_reading(0, 100_000, 5_000), build_reading(5_250, 110_000, 10_000)), None);
+        let expected = ClockJump { start_seconds: 102, end_seconds: 104, size_seconds: 3, watch_start_seconds: 100 };
+        assert_eq!(detect_first_jump(build_reading(0, 100_000, 0), build_reading(250, 103_250, 250)), Some(expected));
     }
 
     #[test]
     #[should_panic(expected = "known issue 246")]
     fn test_jump_below_one_second_is_detected() {
-        assert!(detect_jump(build_reading(0, 0, 0), build_reading(250, 1_150, 250)).is_some(), "known issue 246");
+        assert!(detect_first_jump(build_reading(0, 0, 0), build_reading(250, 1_150, 250)).is_some(), "known issue 246");
     }
 
     #[test]
@@ -190,10 +219,15 @@ mod tests {
             disagreement_seconds: None,
             is_ordered: [1, 5].contains(&unix_seconds),
         }));
-        let jumps = ClockJumps([ClockJump { start_seconds: 5, end_seconds: 7, size_seconds: 3 }].into());
+        let jump = ClockJump { start_seconds: 5, end_seconds: 7, size_seconds: 3, watch_start_seconds: 0 };
+        let jumps = ClockJumps([jump].into());
         for (upper_bound_ms, lead) in [(0, 3), (3_000, -3)] {
             let leads = (0..9).map(|index| jumps.find_disagreement(&samples, index, upper_bound_ms).unwrap_or(0));
             assert_eq!(Vec::from_iter(leads), [0, 0, lead, lead, lead, 0, lead, 0, 0]);
         }
+        // A restarted process disputes no point from before its start.
+        let jumps = ClockJumps([ClockJump { watch_start_seconds: 4, ..jump }].into());
+        let disputed_indexes = (0..9).filter(|&index| jumps.find_disagreement(&samples, index, 0).is_some());
+        assert_eq!(Vec::from_iter(disputed_indexes), [4, 6]);
     }
 }

@@ -12,7 +12,7 @@ use coppicedb_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Objects are deleted this many times in a retention period. That bounds the list of bases, which is part of one item.
+/// Objects are deleted at most twice this many times in a retention period. That bounds the list of bases, which is part of one item.
 const DELETIONS_PER_PERIOD: u64 = 64;
 
 /// No point from `first_unix_seconds` on needs a manifest or an object before `first_manifest_number`.
@@ -28,14 +28,14 @@ pub(crate) struct RetainedBase {
     pub age_ms: Option<u64>,
 }
 
-/// Makes `base` the last of `bases`. It replaces a last one that closely follows its predecessor, with which that one is
-/// then deleted.
+/// Makes `base` the last of `bases`. It replaces the last one if both closely follow the one before, with which the
+/// replaced one is then deleted.
 pub(crate) fn record_base(bases: &mut Vec<RetainedBase>, base: RetainedBase, retention_seconds: u64) {
     if bases.last().is_some_and(|last| last.first_manifest_number == base.first_manifest_number) {
         return;
     }
-    if let [.., previous, last] = &bases[..]
-        && previous.first_unix_seconds.abs_diff(last.first_unix_seconds) < retention_seconds / DELETIONS_PER_PERIOD
+    if let [.., previous, _] = &bases[..]
+        && previous.first_unix_seconds.abs_diff(base.first_unix_seconds) < retention_seconds / DELETIONS_PER_PERIOD
     {
         bases.pop();
     }
@@ -93,18 +93,28 @@ impl Backup {
 mod tests {
     use super::*;
 
+    fn build_base(first_unix_seconds: u64) -> RetainedBase {
+        RetainedBase {
+            first_manifest_number: first_unix_seconds / 60,
+            first_unix_seconds,
+            first_timestamp: Timestamp::default(),
+            age_ms: None,
+        }
+    }
+
+    #[test]
+    fn test_distant_base_replaces_no_earlier_one() {
+        let mut bases = Vec::new();
+        [0, 60, 3_000].into_iter().for_each(|seconds| record_base(&mut bases, build_base(seconds), 6_400));
+        assert_eq!(bases.len(), 3);
+    }
+
     #[test]
     fn test_list_of_bases_stays_short_when_each_minute_has_a_new_base() {
         const RETENTION_SECONDS: u64 = 7 * 24 * 3_600;
         let mut bases = Vec::new();
         for first_unix_seconds in (0..RETENTION_SECONDS).step_by(5) {
-            let base = RetainedBase {
-                first_manifest_number: first_unix_seconds / 60,
-                first_unix_seconds,
-                first_timestamp: Timestamp::default(),
-                age_ms: None,
-            };
-            record_base(&mut bases, base, RETENTION_SECONDS);
+            record_base(&mut bases, build_base(first_unix_seconds), RETENTION_SECONDS);
         }
         assert_eq!(bases.pop().map(|base| base.first_unix_seconds), Some(RETENTION_SECONDS - 60));
         assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD);

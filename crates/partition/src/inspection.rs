@@ -77,7 +77,10 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         request: &InspectionRequest,
     ) -> GroupResponse {
-        self.tree.create_roots(context);
+        // An outdated map can name a table that this group has purged.
+        if context.map.drop_version >= self.state.get_drop_version() {
+            self.tree.create_roots(context);
+        }
         let map = context.map;
         let is_selected = |record: &LeafRecord| {
             let table_id = TableId::from_key(&record.shape.range.start);

@@ -357,6 +357,19 @@ fn test_deletion_waits_for_intents_and_then_frees_items() {
 }
 
 #[test]
+fn test_inspection_with_an_outdated_map_creates_no_root_of_a_purged_table() {
+    let mut cluster = Cluster::new();
+    cluster.write_item(create_put(&create_key("player", 1), 1));
+    let outdated_map = cluster.map.clone();
+    cluster.map.tables.remove(&TABLE);
+    (cluster.map.drop_version, cluster.map.version) = (2, 3);
+    cluster.advance_time(Duration::from_millis(300));
+    cluster.fail_over(ROOT);
+    cluster.map = outdated_map;
+    assert_eq!(cluster.list_leaves(ROOT, TABLE).len(), 0);
+}
+
+#[test]
 fn test_write_after_restart_is_stamped_above_commit_from_faster_clock() {
     let mut cluster = Cluster::new();
     let key = create_key("bank", 1);

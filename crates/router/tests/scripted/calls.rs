@@ -142,8 +142,8 @@ fn test_routes_of_another_history_are_ignored() {
     }
 }
 
-#[test]
-fn test_silent_gossip_sources_are_replaced_until_one_answers() {
+/// Asserts that a node learns a route of its only live peer. The other peers answer for `answering_step_count` steps.
+fn assert_route_of_only_live_peer(answering_step_count: u32, description: &str) {
     for live_id in (2..=12).map(NodeId) {
         let [mut fixture, mut peer] =
             [NodeId(1), live_id].map(|id| Fixture::without_routes(&RouterConfig::default(), id, create_map(12)));
@@ -154,15 +154,27 @@ fn test_silent_gossip_sources_are_replaced_until_one_answers() {
                 peer.router.insert_route(create_route(1, 2, 5), &peer.map);
             }
             fixture.advance_time(100);
-            for (_, message) in fixture.transport.messages.drain(..).filter(|(id, _)| *id == live_id) {
+            let messages = std::mem::take(&mut fixture.transport.messages).into_iter();
+            for (id, message) in messages.filter(|(id, _)| *id == live_id || step_index < answering_step_count) {
                 peer.run_router(|router, context| router.handle_message(context, NodeId(1), message));
-            }
-            for (_, message) in peer.transport.messages.drain(..) {
-                fixture.run_router(|router, context| router.handle_message(context, live_id, message));
+                for (_, reply) in peer.transport.messages.drain(..) {
+                    fixture.run_router(|router, context| router.handle_message(context, id, reply));
+                }
             }
         }
-        assert_eq!(fixture.router.get_routes().get_route_count(), 1, "live_id={live_id}");
+        assert_eq!(fixture.router.get_routes().get_route_count(), 1, "{description}: live_id={live_id}");
     }
+}
+
+#[test]
+fn test_silent_gossip_sources_are_replaced_until_one_answers() {
+    assert_route_of_only_live_peer(0, "no source had answered");
+}
+
+#[test]
+#[should_panic(expected = "known issue 305")]
+fn test_gossip_sources_that_stop_answering_are_replaced() {
+    assert_route_of_only_live_peer(10, "known issue 305");
 }
 
 #[test]
