@@ -117,7 +117,8 @@ mod tests {
             record_base(&mut bases, build_base(first_unix_seconds), RETENTION_SECONDS);
         }
         assert_eq!(bases.pop().map(|base| base.first_unix_seconds), Some(RETENTION_SECONDS - 60));
-        assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD);
+        // Each kept base is the last one within an interval of its predecessor, so they are slightly closer than that.
+        assert_eq!(bases.len() as u64, DELETIONS_PER_PERIOD + 1);
     }
 
     #[test]
