@@ -11,7 +11,7 @@ A replica ignores the Raft messages of a removed node that is not in its configu
 
 **Cost.** Such a node must be emptied before it serves again. If a node that an operator removed returns, a replica that has missed its addition does not follow it.
 
-**Still open.** The node can win an election before its removal has reached the voters, which needs the controller's quorum. It is not removed if the controller has had 64 elections since it reached that node's map version, or if half of the abandoned controller's members joined after the snapshot.
+**Still open.** The node can win an election before its removal has reached the voters, which needs the controller's quorum. It is not removed if the controller has had 64 elections since it reached that node's map version, or after a rollback to a one-node cluster.
 Several such nodes can also be a quorum by themselves. By reading, one that stores the controller's map and crashes before its removal registers as up.
 
 **Tests,** in `crates/node/tests/cluster/rollbacks.rs`:

@@ -13,4 +13,6 @@ A failed round records no base, so the base of the last saved manifest stays. Le
 (`test_failed_rounds_delete_nothing_while_the_last_manifest_is_missing`). And the list of bases could omit the latest one, so that a lower retention freed nothing; it now always has it.
 That at first dropped the base before it too readily, which the next independent test noticed as a later deletion (`test_distant_base_replaces_no_earlier_one`).
 
+By reading, the check does not cover the last scan's own objects: if only those are lost, the earlier scan still expires.
+
 **Tests.** In `crates/sim/src/backup/tests/retention.rs`: `test_full_destination_deletes_only_its_expired_objects`, and `test_failed_rounds_delete_nothing_that_another_cluster_extends` for the listing.

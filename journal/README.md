@@ -223,6 +223,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [681](681-promises-after-the-second-fixes.md) The promises before and after the second group of fixes
 - [682](682-promises-after-the-third-fixes.md) The promises during and after the third group of fixes
 - [683](683-promises-around-the-fourth-fixes.md) The promises around the fourth group of fixes
+- [684](684-promises-around-the-fifth-fixes.md) The promises around the fifth group of fixes
 - [651](651-faults-and-review-of-the-last-changes.md) Faults on separate machines, and a review of the last changes
 
 ## Reviews
