@@ -25,7 +25,7 @@ On seven real processes, a gain of 3 s in a partition gave exit status 0 in 5 of
 
 **Its cost.** A round with a point without a pause waits 1 s for the reports, or 3 s if it has 12 such points. The jump of a node that wrote nothing, such as one briefly suspended machine, disputes those points too.
 
-**A regression.** `tests/promises` then failed once: all nodes were killed, and the restore of the last second before that exited with 1. The restarted processes had probably caught up with the cluster's hybrid clock after their first second.
+**A regression.** `tests/promises` then failed once: all nodes were killed, and the restore of the last second before that exited with 1. Its disks had a reported jump of 1 s at the first election, 1.2 s after the restart, when the processes caught up with the cluster's hybrid clock.
 A process now starts to watch 1 s after the backup's group has answered it, and its jumps dispute no earlier point.
 
 **Still open.** A difference below 1 s is not reported, because each election adds up to 50 ms. Only the first fix applies if no report arrives: if all nodes that were behind restart before they store it,
