@@ -8,6 +8,8 @@ Independent tests recorded clients' requests while nodes were killed, paused, cu
 | 89912a58 | 5 | 311 | 1,183 | 0 | 12 |
 | 906b11a8 | 5 | 292 | 1,181 | 0 | 12 |
 
+After the last fix, 858333a3, three more runs with 205 faults had no violation.
+
 | Promises | Verdict |
 | --- | --- |
 | P1-P12, B1-B9, C9, C10; from 89912a58 on also K7, O8 and O10 | Held |

@@ -27,6 +27,7 @@ On seven real processes, a gain of 3 s in a partition gave exit status 0 in 5 of
 
 **A regression.** `tests/promises` then failed once: all nodes were killed, and the restore of the last second before that exited with 1. Its disks had a reported jump of 1 s at the first election, 1.2 s after the restart, when the processes caught up with the cluster's hybrid clock.
 A process now starts to watch 1 s after the backup's group has answered it, and its jumps dispute no earlier point.
+An independent test got that dispute in 6 of 6 directed kills before this, and in 0 of 6 after it. Reports that the commits between the two fixes stored are no longer read, which stalls their backup.
 
 **Still open.** A difference below 1 s is not reported, because each election adds up to 50 ms. Only the first fix applies if no report arrives: if all nodes that were behind restart before they store it,
 or need longer than the round waits. The item keeps the latest 64 jumps.

@@ -267,6 +267,26 @@ fn test_replaced_leader_hands_off_to_a_voter_with_a_full_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 97")]
+fn test_copy_that_fills_its_only_destination_is_finished_or_discarded() {
+    let mut cluster = Cluster::new(1, 2, ReplicaConfig::default());
+    cluster.create_group(GROUP, vec![0]);
+    for index in 0..200u8 {
+        let value = Bytes::from(vec![0; 256 << 10]);
+        let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+        cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.write_durably(GROUP);
+    }
+    cluster.machines[1].disk.set_capacity(48 << 20);
+    cluster.run_for(5 * SECOND);
+    assert!(!cluster.get_host(1).get_storage().get_health().is_full);
+    cluster.set_placement(GROUP, vec![1]);
+    cluster.run_for(60 * SECOND);
+    let is_full = cluster.get_host(1).get_storage().get_health().is_full;
+    assert!(!is_full || !cluster.get_host(0).has_replica(GROUP), "known issue 97: the partial copy fills the disk");
+}
+
+#[test]
 fn test_installed_snapshot_outlasts_a_leader_that_cannot_add_it_at_once() {
     let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
     cluster.network.queue_filter = Some(|from, _, text| from == 3 && text.contains("Installed"));
