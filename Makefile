@@ -37,7 +37,7 @@ optimized: build
 dist: optimized
 	packaging/build-archive $(TARGET_DIRECTORY)/optimized/coppice dist
 
-# Saves a data directory of this build for the tests of later builds; see docs/formats.md.
+# Saves a data directory of this build for the tests of later builds; see docs/internals/formats.md.
 VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 FORMAT_VERSION = $(shell sed -n 's/^const FORMAT_VERSION: u32 = \(.*\);/\1/p' crates/storage/src/checkpoint.rs)
 

@@ -1,6 +1,6 @@
 """Runs one machine's share of a test of many machines: starts its nodes, sends load, injects faults and verifies.
 
-Start it on every machine with the same flags, except --machine-index. docs/load-test.md describes the phases.
+Start it on every machine with the same flags, except --machine-index. docs/guide/load-test.md describes the phases.
 """
 
 import json

@@ -51,7 +51,7 @@ def main() -> None:
     add_endpoints_argument(parser)
     parser.add_argument("--round-trip-ms", type=float, default=2, help="the delay that the proxies add")
     parser.add_argument("--skew-ms", type=float, default=500, help="the difference between the outermost clocks")
-    parser.add_argument("--variant", choices=["mixed", "non-commuting"], help="see docs/benchmarks.md")
+    parser.add_argument("--variant", choices=["mixed", "non-commuting"], help="see docs/reference/benchmarks.md")
     parser.add_argument("--concurrency", type=int, default=256, help="the number of clients")
     parser.add_argument("--duration", type=int, default=20, help="seconds of each measurement")
     parser.add_argument("--node-options", default="", help="for example --node-options=--fail-fast-conflicts")

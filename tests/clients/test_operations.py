@@ -1,4 +1,4 @@
-"""Procedures of docs/operations.md, each on a cluster of its own."""
+"""Procedures of docs/guide/operations.md, each on a cluster of its own."""
 
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path

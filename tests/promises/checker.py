@@ -1,4 +1,4 @@
-"""Checks the records of client.py against each promise of docs/guarantees.md.
+"""Checks the records of client.py against each promise of docs/reference/guarantees.md.
 
 Exits with 1 if a promise is violated, or if the records hold no evidence for it.
 """

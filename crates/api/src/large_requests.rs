@@ -7,8 +7,8 @@
 //! | Memory | A multi-item read waits for capacity only after a sample has shown that its result is large |
 //!
 //! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
-//! group does not block the requests for the others. See `journal/133-large-writes.md` and
-//! `journal/452-memory-of-multi-item-reads.md`.
+//! group does not block the requests for the others. See `journal/decisions/133-large-writes.md` and
+//! `journal/decisions/452-memory-of-multi-item-reads.md`.
 
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};

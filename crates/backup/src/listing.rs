@@ -1,4 +1,4 @@
-//! Lists and deletes the objects of backups, which it tells by their whole names; see `docs/formats.md`.
+//! Lists and deletes the objects of backups, which it tells by their whole names; see `docs/internals/formats.md`.
 //!
 //! Invariant: no other object is read, counted or deleted. File managers, synchronization tools and operators leave
 //! metadata files, directory markers and copies in a destination.

@@ -1,4 +1,4 @@
-//! The layout of an archive, and the manifests that describe it; see `docs/formats.md`.
+//! The layout of an archive, and the manifests that describe it; see `docs/internals/formats.md`.
 //!
 //! Invariant: a manifest, its base, and the manifests back to the base's first one hold every write whose commit
 //! timestamp is at or below one of its points.

@@ -1,7 +1,7 @@
 //! Divides CPUs between the nodes of one machine, and between the threads of one node.
 //!
 //! Every request passes through shards several times, so their time in a run queue multiplies. With no CPU to
-//! spare, the scheduler kept them waiting for a fifth of the time. See `journal/112-cpu-affinity.md`.
+//! spare, the scheduler kept them waiting for a fifth of the time. See `journal/decisions/112-cpu-affinity.md`.
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::sync::OnceLock;

@@ -2,7 +2,7 @@
 //!
 //! mimalloc reuses a page's blocks only when that page is exhausted, and returns a block that another thread frees to
 //! its owner. Most allocations therefore missed the CPU's caches. The block that this thread freed last is still in
-//! them. See `journal/220-allocator-cache.md`.
+//! them. See `journal/decisions/220-allocator-cache.md`.
 //!
 //! Invariant: every thread allocates and frees a cacheable layout with the layout of its size class, so any block of a
 //! class can serve any layout of that class. A block in a stack is allocated in mimalloc, and has no other owner.

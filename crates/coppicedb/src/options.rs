@@ -12,7 +12,7 @@ use std::path::PathBuf;
 const PEER_PORT_OFFSET: u16 = 5050;
 /// Under load, the program, its allocators and a thousand connections take about half of it.
 const MIN_MEMORY_BYTES: u64 = 256 << 20;
-/// A shard's own work takes about as much CPU as the HTTP for it. See `journal/461-shards.md`.
+/// A shard's own work takes about as much CPU as the HTTP for it. See `journal/decisions/461-shards.md`.
 const THREADS_PER_SHARD: usize = 2;
 /// Each of several shards gets at least this much of the budget, with and without `--threads`.
 const MIN_SHARD_MEMORY_BYTES: u64 = 128 << 20;
@@ -108,18 +108,18 @@ pub struct SharedOptions {
     pub cluster_key_file: Option<PathBuf>,
     /// Bypass the page cache, so that --memory is all the memory that a node uses. It saves CPU, but free memory no
     /// longer serves reads, so use it when the data far exceeds the machine's memory, and give most of that to
-    /// --memory; see journal/270-direct-io.md
+    /// --memory; see journal/decisions/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
     /// Has no effect, because a node never polls. Earlier releases did
     #[arg(long, env = "COPPICE_NO_POLLING", hide = true, value_parser = BoolishValueParser::new())]
     pub no_polling: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,
-    /// but makes a hot item far slower, so use it only for comparison; see journal/004-hot-items.md
+    /// but makes a hot item far slower, so use it only for comparison; see journal/decisions/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub fail_fast_conflicts: bool,
     /// Learn routes only from redirects. It lets a stale route cache be measured, but such a cache needs the groups
-    /// that a key has left to be available, so use it only for that; see journal/030-routing-and-deadlines.md
+    /// that a key has left to be available, so use it only for that; see journal/decisions/030-routing-and-deadlines.md
     #[arg(long, env = "COPPICE_FREEZE_ROUTES", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub freeze_routes: bool,
 }

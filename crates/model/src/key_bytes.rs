@@ -1,7 +1,7 @@
 //! The memory representation of a key.
 //!
 //! A request copies and compares each of its keys dozens of times. A key of typical length is therefore stored inline,
-//! so that it needs no allocation, no reference count and no further cache line (journal/210-inline-keys.md).
+//! so that it needs no allocation, no reference count and no further cache line (journal/decisions/210-inline-keys.md).
 //!
 //! Invariant: a key is inline if and only if it fits, so equal keys have equal representations.
 

@@ -1,7 +1,7 @@
 //! Attribute values, decimals, key encoding and expressions.
 //!
 //! An item is encoded once, from DynamoDB JSON into a canonical binary form. Conditions, updates, projections and
-//! JSON output all work on those bytes; no tree of values exists. `docs/formats-items.md` describes the formats.
+//! JSON output all work on those bytes; no tree of values exists. `docs/internals/formats-items.md` describes the formats.
 
 mod cpu_cache;
 mod decimal;

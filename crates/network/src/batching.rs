@@ -2,8 +2,8 @@
 //!
 //! A frame costs far more than its messages. With many peers a turn rarely has two messages for one of them, so frames
 //! are delayed for a multiple of the time that they would spend in queues anyway
-//! (journal/161-batching-between-machines.md). A node that is far slower than its peers tells them, and they delay its
-//! frames longer, which bounds its frame rate whatever the request rate is (journal/250-congestion-collapse.md).
+//! (journal/decisions/161-batching-between-machines.md). A node that is far slower than its peers tells them, and they delay its
+//! frames longer, which bounds its frame rate whatever the request rate is (journal/decisions/250-congestion-collapse.md).
 //!
 //! Invariant: only latency depends on these choices. Without queueing, no frame is delayed.
 

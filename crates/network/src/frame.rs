@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Changes whenever the encoding of a header or of any message does; see `docs/formats.md`.
+/// Changes whenever the encoding of a header or of any message does; see `docs/internals/formats.md`.
 const FORMAT_VERSION: u8 = 8;
 const HEADER_FIELD_COUNT: usize = 7;
 /// The size of an encoded [`Header`], with the version byte.

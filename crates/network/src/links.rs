@@ -394,7 +394,7 @@ impl Links {
     /// Other choices would open connections, whose handshakes make an overloaded cluster probe even more.
     ///
     /// In a sparse cluster, most rounds use only the neighbours of `node_id` in the grid. Each other relay would dial
-    /// it, and hundreds of handshakes keep a slow node from answering (journal/251-the-overload-repeated.md).
+    /// it, and hundreds of handshakes keep a slow node from answering (journal/decisions/251-the-overload-repeated.md).
     fn choose_relays(&mut self, map: &ClusterMap, sparse_grid: Option<&Grid>, node_id: NodeId) -> Vec<NodeId> {
         let grid = sparse_grid.filter(|_| self.rng.usize(..map.nodes.len().max(1)) >= WIDE_SEARCH_WEIGHT);
         let link = self.links.entry(node_id).or_default();

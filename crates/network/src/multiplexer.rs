@@ -3,7 +3,7 @@
 //! All frames for a remote shard leave on one connection, which the local shard with the same index owns, modulo the
 //! number of shards. So each shard writes once a turn for each peer process, reads only its own frames, and exchanges
 //! frames with its counterparts without another thread. Frames between local shards use no connection. A payload is a
-//! frame and one byte with the index of its source. See `journal/461-shards.md`.
+//! frame and one byte with the index of its source. See `journal/decisions/461-shards.md`.
 //!
 //! Invariants: the frames from one shard to another take one path, so they stay in order. The end of a connection is
 //! reported to every shard that has sent on it, and to its owner after its last frame.

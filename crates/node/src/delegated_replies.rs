@@ -1,5 +1,5 @@
 //! The replies to writes that a gateway releases itself, once its own follower has synced their entries. That saves
-//! the two hops of the acknowledgment and of the leader's reply. See `journal/601-writes-in-two-hops.md`.
+//! the two hops of the acknowledgment and of the leader's reply. See `journal/decisions/601-writes-in-two-hops.md`.
 //!
 //! Invariant: every reply is released, because its leader sends no other to a gateway that has acknowledged the entry.
 

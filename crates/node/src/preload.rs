@@ -1,4 +1,4 @@
-//! Overlaps the processor's cache misses for a batch of messages (`journal/610-cpu-of-a-transaction.md`).
+//! Overlaps the processor's cache misses for a batch of messages (`journal/decisions/610-cpu-of-a-transaction.md`).
 //!
 //! It changes no state, so a stale or missing target costs only time.
 

@@ -20,7 +20,7 @@ impl ConflictRule {
 
     /// The rule of DynamoDB's paper: a prepare is refused at once, and the gateway retries it. No prepare waits while
     /// its transaction holds other items, so those stay available. It is off because it limits a hot item to one
-    /// transaction for each lock hold time. Turn it on to compare with that rule (journal/004-hot-items.md).
+    /// transaction for each lock hold time. Turn it on to compare with that rule (journal/decisions/004-hot-items.md).
     pub const FAIL_FAST: Self =
         Self { raises_timestamps: false, queues_prepares: false, shares_commuting_updates: false };
 }

@@ -1,6 +1,6 @@
 //! The binary encoding of messages and stored records.
 //!
-//! It has no field names or tags, so the order of fields and of variants is part of a format; see `docs/formats.md`.
+//! It has no field names or tags, so the order of fields and of variants is part of a format; see `docs/internals/formats.md`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! RocksDB's settings. `journal/017-engine-settings.md` has the measurements behind them.
+//! RocksDB's settings. `journal/decisions/017-engine-settings.md` has the measurements behind them.
 
 use crate::TableIo;
 use crate::compaction::{LEVEL_COUNT, set_partitioner};

@@ -18,7 +18,7 @@ pub struct RouterConfig {
     /// The interval between route requests to a peer that has changes.
     pub gossip_interval: Duration,
     /// Stops this node from fetching routes, so that only redirects update its cache. It exists to measure stale
-    /// caches (journal/030-routing-and-deadlines.md), and is off because such a cache depends on ancestor groups being
+    /// caches (journal/decisions/030-routing-and-deadlines.md), and is off because such a cache depends on ancestor groups being
     /// available.
     pub is_gossip_frozen: bool,
 }

@@ -2,8 +2,8 @@
 //!
 //! A group that has had no leader for longer than an election takes keeps only a few calls, which notice its return.
 //! Others would hold their clients' connections until the deadline, and those clients would get to no other key
-//! (journal/143-unavailable-groups.md). Commits and recoveries take turns to try it, or their retries would keep its
-//! members too busy to elect a leader (journal/113-recovery-under-overload.md).
+//! (journal/decisions/143-unavailable-groups.md). Commits and recoveries take turns to try it, or their retries would keep its
+//! members too busy to elect a leader (journal/decisions/113-recovery-under-overload.md).
 
 use crate::RouterContext;
 use coppicedb_protocol::{ClusterMap, GroupId, Limit, MonotonicTime, Overload};

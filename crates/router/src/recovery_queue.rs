@@ -1,4 +1,4 @@
-//! Bounds the tries with which one node finishes overdue transactions in one group (journal/474-recovery-storms.md).
+//! Bounds the tries with which one node finishes overdue transactions in one group (journal/decisions/474-recovery-storms.md).
 //!
 //! Every leader that holds an overdue intent asks the same groups. Without a bound, a group that has fallen behind
 //! gets more tries than it can answer before they time out, and never catches up.

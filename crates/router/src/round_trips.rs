@@ -1,7 +1,7 @@
 //! The median round trip of the calls to all groups together.
 //!
 //! It lengthens the timeouts that would otherwise answer a slow cluster with more messages
-//! (journal/250-congestion-collapse.md). A few dead or slow groups do not move it.
+//! (journal/decisions/250-congestion-collapse.md). A few dead or slow groups do not move it.
 
 use std::time::Duration;
 

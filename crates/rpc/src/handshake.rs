@@ -14,7 +14,7 @@ use tokio_rustls::TlsStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 
 const MAGIC: &[u8; 7] = b"COPPICE";
-/// The version of the handshake and of the framing. A frame's payload has its own version; see `docs/formats.md`.
+/// The version of the handshake and of the framing. A frame's payload has its own version; see `docs/internals/formats.md`.
 const WIRE_VERSION: u8 = 2;
 const MAX_HELLO_SIZE_BYTES: usize = 1024;
 

@@ -162,7 +162,7 @@ impl ItemCache {
     }
 
     /// Starts to load the entries of `keys` into the processor's cache. A lookup has a chain of four cache misses. Each
-    /// loop here takes one step for all keys, so that their misses overlap (`journal/330-overlapping-cache-misses.md`).
+    /// loop here takes one step for all keys, so that their misses overlap (`journal/decisions/330-overlapping-cache-misses.md`).
     pub fn preload_entries<'a>(&self, keys: impl Iterator<Item = (SpaceId, &'a [u8])>) {
         let compute_hash = |(space, key)| self.compute_hash(SlotKey(SlotKind::Value, space, key));
         let hashes: SmallVec<[u32; 128]> = keys.map(compute_hash).collect();

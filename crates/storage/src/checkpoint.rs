@@ -9,7 +9,7 @@ use crate::log::{LogPosition, SegmentPool};
 use crate::storage::EventKind;
 use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
 
-/// Version of everything in a data directory, including the records that higher layers store; see `docs/formats.md`.
+/// Version of everything in a data directory, including the records that higher layers store; see `docs/internals/formats.md`.
 const FORMAT_VERSION: u32 = 8;
 
 /// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.

@@ -1,7 +1,7 @@
 //! How often each hash key is read, so that a full item cache keeps the items of popular hash keys.
 //!
 //! One item can be read too rarely, or live too briefly, to show its own popularity. See
-//! `journal/424-cold-reads-at-ten-times.md`.
+//! `journal/decisions/424-cold-reads-at-ten-times.md`.
 //!
 //! Invariant: this only chooses what to evict. One hash key gets at most `MAX_ADMITTED_COUNT` entries through it.
 

@@ -1,4 +1,4 @@
-//! The admission policy of a full item cache, after 2Q and S3-FIFO. See `journal/271-item-cache-size-and-admission.md`.
+//! The admission policy of a full item cache, after 2Q and S3-FIFO. See `journal/decisions/271-item-cache-size-and-admission.md`.
 //!
 //! A new entry passes through a short queue, and is evicted at its end unless it was read often. Its hash then remains
 //! as a ghost, and a key that returns while it has a ghost skips the queue. Keys that are read once therefore displace

@@ -107,7 +107,7 @@ pub struct BenchArguments {
     pub concurrency: Option<u32>,
     /// Open loop: opens connections up to --concurrency as soon as requests need them, instead of gradually.
     // It lets the generator offer a multiple of the peak rate. It is off because the connections that a short stall
-    // opens prolong that stall; turn it on to measure overload (journal/142-overload.md).
+    // opens prolong that stall; turn it on to measure overload (journal/decisions/142-overload.md).
     #[arg(long, env = "COPPICE_BENCH_CONNECT_AT_ONCE")]
     pub connect_at_once: bool,
     /// Threads per process [default: a quarter of the cores, at most 8; 1 with several processes].
@@ -133,7 +133,7 @@ pub struct BenchArguments {
     /// Records writes in the first table before sending them, so that the verification is complete if this process
     /// dies.
     // It is off because it adds a write of about 70 KB for each 750 requests that write, and limits a thread to 7,500
-    // of those per second. Turn it on when generators can be lost (journal/470-verifying-lost-generators.md).
+    // of those per second. Turn it on when generators can be lost (journal/decisions/470-verifying-lost-generators.md).
     #[arg(long, env = "COPPICE_BENCH_WRITE_AHEAD")]
     pub write_ahead: bool,
     /// Keeps the state of this process's items there, so that its next run need not read them first.

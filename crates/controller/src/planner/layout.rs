@@ -17,7 +17,7 @@ pub(super) const MAX_MOVE_COUNT: u32 = 3;
 /// A node loses its replicas after it has been degraded for this many replacement timeouts.
 const DEGRADED_TIMEOUT_FACTOR: u32 = 10;
 /// It keeps a replica one second longer for each such part of its size. A copy that outlasts the slowness only loads
-/// the cluster (journal/671-a-tenth-of-the-data.md).
+/// the cluster (journal/decisions/671-a-tenth-of-the-data.md).
 const COPY_BYTES_PER_SECOND: u64 = 16 << 20;
 const NODES_PER_EVACUATED_NODE: usize = 5;
 const CANDIDATE_ZONE_COUNT: usize = 3;

@@ -15,7 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 /// The weight of a write on a follower, where it is 1 on the leader. It is half of the CPU cost, or a node that follows
-/// little would be left to lead twice the mean. See `journal/240-thresholds-of-the-balancer.md`.
+/// little would be left to lead twice the mean. See `journal/decisions/240-thresholds-of-the-balancer.md`.
 const FOLLOWER_WRITE_COST: f64 = 0.2;
 /// A node is hot above the mean by this fraction of the mean led load, and by more than the noise of a measured rate.
 const HOT_FRACTION: f64 = 0.06;
@@ -26,13 +26,13 @@ const LIGHT_LOAD_FRACTION: f64 = 0.4;
 /// A move is urgent above the mean by this fraction of the mean led load. Any other copies slowly.
 const URGENT_FRACTION: f64 = 0.25;
 /// The load of the parts into which a source splits a leaf that is too large for an urgent move, as a fraction of the
-/// write limit. See `journal/310-leaves-too-large-to-move.md`.
+/// write limit. See `journal/decisions/310-leaves-too-large-to-move.md`.
 const PART_FRACTION: f64 = 0.25;
 /// Beside busy nodes, one that leads more than this fraction of the write limit may be asked for such a split. The rest
 /// of the limit is for the growth of its load until the parts have moved.
 const SPLIT_REQUEST_FRACTION: f64 = 0.75;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations. It can be offered many
-/// times the load that it serves and reports. See `journal/640-spreading-a-viral-range.md`.
+/// times the load that it serves and reports. See `journal/decisions/640-spreading-a-viral-range.md`.
 const MAX_DESTINATION_COUNT: usize = 32;
 /// A load has more shares than this only while each is at least `PART_FRACTION` of the write limit and of the mean load.
 const MIN_SHARE_COUNT: f64 = 8.0;

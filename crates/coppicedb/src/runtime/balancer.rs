@@ -2,7 +2,7 @@
 //! threads.
 //!
 //! A request on the core thread wakes no other thread. That thread's own work is a fifth of a read and most of a
-//! transaction, so no fixed share of the connections suits it. See `journal/131-thread-layout.md`.
+//! transaction, so no fixed share of the connections suits it. See `journal/decisions/131-thread-layout.md`.
 
 use super::shared::ApiThreadState;
 use std::sync::atomic::Ordering;
@@ -18,7 +18,7 @@ const HEAVY_UTILIZATION: f64 = 0.8;
 /// A thread that exceeds the mean utilization by less keeps its connections.
 const MIN_EXCESS: f64 = 0.01;
 /// Added to the core thread's utilization. That thread spends spare time on shorter turns, so it looks busy while it
-/// could take more, and their syncs slow the other thread. See `journal/463-cpu-for-each-request.md`.
+/// could take more, and their syncs slow the other thread. See `journal/decisions/463-cpu-for-each-request.md`.
 const CORE_THREAD_BIAS: f64 = -0.06;
 /// One step moves this fraction of a thread's excess connections. The busiest connections move first.
 const STEP_FRACTION: f64 = 0.5;

@@ -1,7 +1,7 @@
 //! The loop that drives a [`Shard`]: it collects every input that is ready, runs one turn and dispatches its output.
 //!
 //! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs. See
-//! `journal/130-adaptive-batching.md`.
+//! `journal/decisions/130-adaptive-batching.md`.
 
 use super::metrics::{CoreMetrics, collect_metrics};
 use super::shared::{CoreInput, RequestToken, SharedState};

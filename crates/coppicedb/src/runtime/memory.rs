@@ -1,7 +1,7 @@
 //! Keeps page faults off the threads that serve requests, and resident memory within `--memory`.
 //!
 //! The first access to a huge page stalls a thread for milliseconds, and for tens of them in a virtual machine whose
-//! host has to supply the memory too. See `journal/062-page-faults.md`.
+//! host has to supply the memory too. See `journal/decisions/062-page-faults.md`.
 
 use crate::process::lower_thread_priority;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -28,7 +28,7 @@ const MAX_LIBC_ARENA_COUNT: i32 = 2;
 
 /// Lets any thread reuse the free blocks of a page that was full. mimalloc would keep them for the thread that filled
 /// it, but the blocks of the item cache come from other threads over time, so its memory would double. mimalloc reads
-/// the option in a constructor of priority 101. See `journal/271-item-cache-size-and-admission.md`.
+/// the option in a constructor of priority 101. See `journal/decisions/271-item-cache-size-and-admission.md`.
 #[used]
 #[unsafe(link_section = ".init_array.00100")]
 static SHARE_FREED_PAGES: extern "C" fn() = {
@@ -100,7 +100,7 @@ fn return_free_memory(max_bytes: u64) {
     }
 }
 
-/// One live block keeps a whole huge page resident. See `journal/426-resident-memory.md`.
+/// One live block keeps a whole huge page resident. See `journal/decisions/426-resident-memory.md`.
 fn disable_huge_pages() {
     rustix::thread::disable_transparent_huge_pages(true).ok();
     // SAFETY: the call only stores a number, and no other thread sets options meanwhile.

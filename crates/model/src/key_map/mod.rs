@@ -1,7 +1,7 @@
 //! An ordered map of keys for the request path, where a lookup's cost is its cache misses.
 //!
 //! It is a B+ tree of two levels that compares abbreviated keys. A lookup reads about four allocations, and the lookups
-//! of a batch can overlap their misses (`journal/611-key-map.md`). Splitting or removing a block takes time in
+//! of a batch can overlap their misses (`journal/decisions/611-key-map.md`). Splitting or removing a block takes time in
 //! proportion to the number of blocks, so a map should have at most a few million keys.
 //!
 //! Invariant: only the first block can be empty.

@@ -2,7 +2,7 @@
 //!
 //! Peers exchange reports beside their Raft messages, so a report needs no frame of its own. After each window a node
 //! compares its peers, and tells each its verdict. A node is degraded once half of its peers find it slow, and until
-//! they have not for its recovery delay. See `journal/401-slow-nodes.md`.
+//! they have not for its recovery delay. See `journal/decisions/401-slow-nodes.md`.
 //!
 //! Invariant: only the choice of leaders, followers and relays depends on these measurements.
 

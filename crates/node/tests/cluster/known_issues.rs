@@ -1,4 +1,4 @@
-//! Open bugs of the README's known issues. Each test is expected to fail, at the one assertion that names its issue.
+//! Open bugs of docs/reference/known-issues.md. Each test is expected to fail, at the one assertion that names its issue.
 
 use crate::*;
 

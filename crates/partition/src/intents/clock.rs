@@ -1,7 +1,7 @@
 //! The clock that measures the age of a group's intents across elections and migrations. Only reports read it.
 //!
 //! It counts monotonic time. A new leader continues from the latest logged reading, plus the time since its replica
-//! logged the group's last entry. See `journal/442-intent-lifetimes.md`. If its process has started since, only
+//! logged the group's last entry. See `journal/decisions/442-intent-lifetimes.md`. If its process has started since, only
 //! the wall clock tells how long the group was down.
 //!
 //! Invariant: an age omits up to 400 ms for each election. It exceeds the real one only after such a restart, by the

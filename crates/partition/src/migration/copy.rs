@@ -7,7 +7,7 @@
 //! that outpace the largest chunks are throttled.
 //!
 //! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
-//! so both are kept small. See `journal/150-migration-chunks.md`.
+//! so both are kept small. See `journal/decisions/150-migration-chunks.md`.
 
 use super::messages::Chunk;
 use super::throttle::Throttle;

@@ -1,7 +1,7 @@
 //! Paces the outgoing migrations of a group.
 //!
 //! Invariant: together they copy no faster than one migration alone may. See
-//! `journal/241-pacing-of-migrations.md`.
+//! `journal/decisions/241-pacing-of-migrations.md`.
 
 use crate::leader::BACKGROUND_STEP_INTERVAL;
 use coppicedb_protocol::{LeaderContext, MonotonicTime};

@@ -2,7 +2,7 @@
 //!
 //! Even the least windows of many gateways keep such a leader saturated. Each step of a migration then takes seconds, and
 //! ends with as many changes as it has sent. A suspended request keeps its gateway's credit, so the leader has only
-//! the copy to do. See `journal/640-spreading-a-viral-range.md`.
+//! the copy to do. See `journal/decisions/640-spreading-a-viral-range.md`.
 
 use super::Migrations;
 use crate::leader::PartitionLeader;

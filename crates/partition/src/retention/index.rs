@@ -1,5 +1,5 @@
 //! Finds the sequence number of a record by the hash of its id, in bounded memory
-//! (`journal/431-record-index-on-disk.md`).
+//! (`journal/decisions/431-record-index-on-disk.md`).
 //!
 //! New records enter the open segment, which is logged in blocks. A closed segment is sealed in the background, and
 //! only its filter stays in memory. A new leader loads the blocks, and serves while it builds the filters from the

@@ -1,4 +1,4 @@
-//! Resolves the intents of a stopped cluster. See `journal/412-transactions-in-a-salvage.md`.
+//! Resolves the intents of a stopped cluster. See `journal/decisions/412-transactions-in-a-salvage.md`.
 //!
 //! The rule is that of recovery: an attempt commits if any trace of its commit exists, or if all its keys are prepared.
 //! That is exact if every group has all its committed entries. A group that lacks some can lack a prepare.

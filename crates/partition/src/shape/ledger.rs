@@ -1,4 +1,4 @@
-//! Spreads the ledger over the groups before it has traffic (journal/474-recovery-storms.md).
+//! Spreads the ledger over the groups before it has traffic (journal/decisions/474-recovery-storms.md).
 //!
 //! Every transaction writes the ledger. In a large cluster, the first transactions would overload its one leaf faster
 //! than splits by heat could relieve it.

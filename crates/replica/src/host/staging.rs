@@ -20,7 +20,7 @@ use crate::spaces::{StoreEntry, StoreId};
 /// A transfer that sends nothing for this many election timeouts is discarded.
 const IDLE_TIMEOUTS: u32 = 30;
 /// While the node sheds client writes, it takes one window of chunks in this many ticks, and so does a move beside a
-/// repair. At one in each tick, snapshots outran the compaction of a slow machine (journal/671-a-tenth-of-the-data.md).
+/// repair. At one in each tick, snapshots outran the compaction of a slow machine (journal/decisions/671-a-tenth-of-the-data.md).
 const LONG_PAUSE_TICKS: u32 = 10;
 
 pub(super) struct StagedSnapshot {

@@ -1,4 +1,4 @@
-//! Limits the rate at which lagging members receive old log entries (journal/089-paced-catch-up.md).
+//! Limits the rate at which lagging members receive old log entries (journal/decisions/089-paced-catch-up.md).
 //!
 //! Invariant: the limit applies only while the caught-up voters are a quorum, and it exceeds the group's write rate for
 //! each lagging member. So no commit depends on it beyond the next tick, and a lagging member always gains on the log.

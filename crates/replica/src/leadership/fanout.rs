@@ -3,7 +3,7 @@
 //! A message costs far more than its content, so a leader sends first to just enough voters for a quorum: those that
 //! answered last, and those on the gateways of the entry's writes. The others get the entries with the next heartbeat,
 //! and when many bytes have accumulated. If the quorum is late, the leader sends to every member, and the voters that
-//! answer become its first choice. Only latency depends on these choices (journal/005-messages-per-operation.md).
+//! answer become its first choice. Only latency depends on these choices (journal/decisions/005-messages-per-operation.md).
 
 use std::cmp::Reverse;
 use std::time::Duration;

@@ -5,7 +5,7 @@
 //!
 //! All members also retain the log after the receiver's last checkpoint, while memory permits. After an election, a
 //! silence or its restart, the receiver reports what it has staged, and the transfer continues from there. See
-//! `journal/425-large-nodes.md`.
+//! `journal/decisions/425-large-nodes.md`.
 
 use std::collections::VecDeque;
 

@@ -3,7 +3,7 @@
 //! Chunks share two threads and a connection with all other traffic. They are therefore small, and each is followed by a
 //! pause in proportion to its round trip. A missing replica is a risk, so a copy that falls behind its schedule does
 //! not pause, and uses larger chunks. Nor does one that its group's quorum waits for, since that group serves no request.
-//! See `journal/631-returns-and-repairs.md`.
+//! See `journal/decisions/631-returns-and-repairs.md`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Copies the lost ranges of a replica from any other member. See `journal/410-repair-of-damaged-ranges.md`.
+//! Copies the lost ranges of a replica from any other member. See `journal/decisions/410-repair-of-damaged-ranges.md`.
 //!
 //! Meanwhile the replica votes, acknowledges and applies entries as usual. It can be elected, but does not serve.
 //!

@@ -2,7 +2,7 @@
 //!
 //! One thread merges the checkpoints of level 0 into one run, cut at the slices' boundaries, and moves each part onto
 //! its slice. Another merges one slice at a time. A value is thus written about three times, and a merge needs free
-//! space for one slice. RocksDB's own compaction is off. See `journal/422-tiered-slices.md`.
+//! space for one slice. RocksDB's own compaction is off. See `journal/decisions/422-tiered-slices.md`.
 //!
 //! Invariant: RocksDB extends or refuses a job that would reorder the versions of a key, so a stale [`Layout`] or a
 //! poor choice costs only time.

@@ -1,5 +1,5 @@
 //! Chooses the next compaction, whose output must fit in the free space. It does no I/O.
-//! `journal/422-tiered-slices.md` has the measurements behind the constants.
+//! `journal/decisions/422-tiered-slices.md` has the measurements behind the constants.
 
 use super::boundaries::Boundaries;
 use super::layout::{

@@ -1,4 +1,4 @@
-//! Confines damage to the keys of the damaged block. See `journal/410-repair-of-damaged-ranges.md`.
+//! Confines damage to the keys of the damaged block. See `journal/decisions/410-repair-of-damaged-ranges.md`.
 //!
 //! A read or a compaction that fails a checksum names its table file. The scrubber finds the file's damaged blocks and
 //! reports their key ranges. Once the owner has logged the loss of a range, the scrubber discards the block.

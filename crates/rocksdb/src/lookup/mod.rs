@@ -1,7 +1,7 @@
 //! Reads values and short ranges from the table files without RocksDB, at a fraction of its CPU time.
 //!
 //! One search finds all files that can have a key. Their filters and indexes then name the blocks before any is read, so
-//! a batch waits for the disk once. See `journal/620-own-table-reader.md`.
+//! a batch waits for the disk once. See `journal/decisions/620-own-table-reader.md`.
 //!
 //! Invariant: a result equals RocksDB's as of the listing of the files. RocksDB decides whatever depends on a range
 //! deletion, an unknown format or a failed read. That includes a file that was reused since, because a block's checksum

@@ -1,7 +1,7 @@
 //! Reads, writes and deletes RocksDB's table files without delaying the log, which shares their disk.
 //!
 //! A table is written in small paced steps, stays in the page cache unless I/O is direct, and overwrites an obsolete
-//! table where there is one. See `journal/110-table-file-io.md`.
+//! table where there is one. See `journal/decisions/110-table-file-io.md`.
 
 mod adapter;
 mod async_io;

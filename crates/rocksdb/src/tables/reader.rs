@@ -2,7 +2,7 @@
 //!
 //! RocksDB's lookups block, and sleeping costs more CPU than the lookup. [`run_lookup`] therefore runs each one twice.
 //! The first pass fails each read that would wait, and records it. All recorded reads then run
-//! together, and the second pass finds its block in memory. See `journal/321-batched-cold-reads.md`.
+//! together, and the second pass finds its block in memory. See `journal/decisions/321-batched-cold-reads.md`.
 //!
 //! Invariant: the result of a lookup with a deferred read is discarded, whatever RocksDB made of the error. A fetched
 //! block serves only the reader that deferred it. RocksDB has kept that reader open since, so the file is unchanged.

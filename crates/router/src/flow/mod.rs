@@ -1,4 +1,4 @@
-//! Decides when a client's request starts (journal/450-one-flow-control.md).
+//! Decides when a client's request starts (journal/decisions/450-one-flow-control.md).
 //!
 //! A node's queueing delay sizes every window of calls that loads it: its own, for all calls of its clients, and those
 //! that each gateway keeps for the groups that it leads. A request starts once each of its windows has a credit, and

@@ -7,7 +7,7 @@ use std::time::Duration;
 const MIN_PAUSE_LOAD: f64 = 1.0 / 3.0;
 /// The limit of a pause while requests already wait. It exceeds the time in which a leader serves the least
 /// windows of 1,000 gateways, or its turns would grow until it lost its leadership
-/// (`journal/7019-viral-key-on-1000-machines.md`).
+/// (`journal/bugs/7019-viral-key-on-1000-machines.md`).
 const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(2);
 
 /// The sizes of a window, in credits, and its target.

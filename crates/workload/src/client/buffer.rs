@@ -1,7 +1,7 @@
 //! Message buffers that the calls of one thread share.
 //!
 //! The most recently released buffer is reused first, so thousands of calls in flight use a few buffers that stay in
-//! the CPU's cache (journal/231-a-cheaper-generator.md).
+//! the CPU's cache (journal/decisions/231-a-cheaper-generator.md).
 
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};

@@ -1,4 +1,4 @@
-//! Data directories that were written earlier stay readable. `docs/formats.md` says when to add an archive.
+//! Data directories that were written earlier stay readable. `docs/internals/formats.md` says when to add an archive.
 //!
 //! An archive holds the data directory of a one-node cluster that was killed, and a [`Manifest`] of its contents. The
 //! checks use only the manifest, so the generator can change without invalidating an archive.
