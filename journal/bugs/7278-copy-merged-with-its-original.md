@@ -13,11 +13,7 @@ The manual now requires a new cluster key for a copy.
 **Cost.** A node that has moved starts 3 s later if its previous address is silent. That wait counts towards the 1-4 s for which its first shard defers requests until its join addresses answer.
 A handshake reply that opens no session is followed by a frame with the node id, which earlier releases never read. A start at an unchanged address does nothing new.
 
-**Still open.** A copy whose original is down, still starting, unreachable or no longer at the stored address cannot be told from a node that has moved, and is accepted.
-So is one whose stored map lacks its own node. Such a copy also captures the running gateways, and the original can start beside it. A later check could not tell which of the two must exit: after a move, the one at the old address is stale.
+**That fix was not enough.** A copy whose original was down, still starting, unreachable or no longer at the stored address was accepted, and captured the running gateways.
+A directory is now [bound to its address](../decisions/710-bound-address.md), which refuses all those copies. That entry also has the case that remains a limit.
 
-**Tests,** in `crates/coppicedb/tests/process/copied_cluster.rs`:
-
-- `test_copy_of_a_running_cluster_is_refused_until_it_is_separated`
-- `test_nodes_move_from_addresses_that_are_closed_silent_or_held_by_another_node`
-- `test_copy_that_starts_while_its_original_is_down_stays_separate` is expected to fail.
+**Tests** are in `crates/coppicedb/tests/process/copied_cluster.rs`.

@@ -5,8 +5,10 @@
 
 use crate::admin_client::AdminClient;
 use crate::affinity::{choose_node_cpus, confine_thread};
+use crate::atomic_file::write_file_atomically;
 use crate::commands::keygen::write_cluster_key;
 use crate::options::{SharedOptions, derive_peer_port, format_absolute_path};
+use crate::runtime::read_bound_address;
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, ClusterStatus};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -17,7 +19,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{fs, io::Write, thread};
+use std::{fs, thread};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(15);
@@ -150,6 +152,10 @@ impl LocalCluster {
             let peer_listen = format_address(first_peer_port, index);
             let arguments = ["node", "--data-dir", &data_dir, "--listen", &listen, "--peer-listen", &peer_listen];
             let command = [program.as_str()].into_iter().chain(arguments).chain(["--join", &join_addresses]);
+            // A first start that failed, as after a port conflict, can be repeated with another --port.
+            let moved_from = read_bound_address(Path::new(&data_dir))
+                .filter(|address| *address != peer_listen && !bootstrap_path.exists());
+            let command = command.chain(moved_from.iter().flat_map(|address| ["--moved-from", address]));
             let api_url = format!("http://{listen}");
             let mut node = LocalNode {
                 pid: 0,
@@ -224,15 +230,8 @@ impl LocalCluster {
 
     fn write_json_file(&self, name: &str, value: &impl Serialize) -> Result<PathBuf> {
         let path = self.directory.join(name);
-        let temporary_path = self.directory.join(format!("{name}.tmp"));
-        let write = || {
-            let mut file = fs::File::create(&temporary_path)?;
-            file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
-            file.sync_all()?;
-            fs::rename(&temporary_path, &path)?;
-            fs::File::open(&self.directory)?.sync_all()
-        };
-        write().with_context(|| format!("cannot write {}", path.display()))?;
+        write_file_atomically(&path, &(serde_json::to_string_pretty(value)? + "\n"), 0o666)
+            .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(path)
     }
 }

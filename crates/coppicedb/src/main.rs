@@ -3,6 +3,7 @@
 mod admin_client;
 mod affinity;
 mod allocator;
+mod atomic_file;
 mod commands;
 mod local_cluster;
 mod options;

@@ -207,6 +207,10 @@ pub struct NodeOptions {
     /// Address at which other nodes reach this one [default: --peer-listen]
     #[arg(long, env = "COPPICE_ADVERTISE", value_name = "HOST:PORT", value_parser = parse_peer_address)]
     pub advertise: Option<PeerAddress>,
+    /// The previous --advertise of a data directory that starts at a new address. A copy of a cluster also needs a new
+    /// cluster key
+    #[arg(long, env = "COPPICE_MOVED_FROM", value_name = "HOST:PORT", value_parser = parse_peer_address)]
+    pub moved_from: Option<PeerAddress>,
     /// Peer addresses of some nodes of the cluster; may include this node. A cluster of one node grows only if this
     /// names another
     #[arg(long, env = "COPPICE_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',')]

@@ -33,6 +33,8 @@ mod storage_threads;
 mod unauthenticated;
 mod waits;
 
+pub use previous_address::read_bound_address;
+
 use crate::affinity::{leave_reserved_cpu, reserve_cpus};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::{lower_thread_priority, register_immediate_exit};
@@ -127,6 +129,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             config,
             node_config: node_config.clone(),
             data_directory: options.data_dir.clone(),
+            moved_from: options.moved_from.clone(),
             storage: opened.storage,
             recovery: opened.recovery,
             storage_threads: StorageThreads::spawn_threads(

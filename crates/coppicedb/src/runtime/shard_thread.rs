@@ -3,14 +3,14 @@
 use super::api_thread::ApiThread;
 use super::core_loop::CoreLoop;
 use super::create_runtime;
-use super::previous_address::check_previous_address;
+use super::previous_address::bind_address;
 use super::shard_directories::delete_shard_directory;
 use super::shared::SharedState;
 use super::storage_threads::StorageThreads;
 use crate::affinity::join_reserved_cpu;
 use crate::allocator::enable_thread_cache;
 use coppicedb_node::{Node, NodeConfig, NodeError, Shard, ShardConfig};
-use coppicedb_protocol::NodeId;
+use coppicedb_protocol::{NodeId, PeerAddress};
 use coppicedb_rocksdb::DiskBudget;
 use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
@@ -34,6 +34,7 @@ pub struct ShardThread {
     pub config: ShardConfig,
     pub node_config: NodeConfig,
     pub data_directory: PathBuf,
+    pub moved_from: Option<PeerAddress>,
     pub storage: Storage,
     pub recovery: Recovery,
     pub storage_threads: StorageThreads,
@@ -102,8 +103,9 @@ impl ShardThread {
                 check_gateway_directory(shard.get_node())?;
             }
             if index == 0 {
+                let moved_from = self.moved_from.as_deref();
                 let has_changed_address =
-                    check_previous_address(shard.get_node(), &address, &address_check, &self.data_directory).await?;
+                    bind_address(shard.get_node(), &address, moved_from, &address_check, &self.data_directory).await?;
                 shared.has_changed_address.store(has_changed_address, Ordering::Relaxed);
             }
             let node_id = shard.get_node().get_node_id();

@@ -1,7 +1,7 @@
 //! Data directories that start at new addresses, as copies or because their nodes have moved.
 
 use crate::client::{Client, send_get};
-use crate::harness::{PEER_PORT_OFFSET, Process, Sandbox, wait_until};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, Process, Sandbox, wait_until};
 use serde_json::json;
 use std::{fs, net::TcpListener, process::Command};
 
@@ -17,16 +17,28 @@ fn create_key(sandbox: &Sandbox, key_file: &str) {
     sandbox.expect_success(&format!("keygen --cluster-key-file {key_file} --credentials-file {key_file}.credentials"));
 }
 
-/// Returns `None` if the node refuses its directory as a copy.
 fn start_node(sandbox: &Sandbox, index: u16, join_indexes: [u16; 3], key_file: &str) -> Option<Process> {
+    start_moved_node(sandbox, index, None, join_indexes, key_file)
+}
+
+/// Returns `None` if the node refuses its directory.
+fn start_moved_node(
+    sandbox: &Sandbox,
+    index: u16,
+    previous_index: Option<u16>,
+    join_indexes: [u16; 3],
+    key_file: &str,
+) -> Option<Process> {
     let count_refusals = || {
         let log = fs::read_to_string(sandbox.get_path("commands.log")).unwrap_or_default();
-        log.matches("--data-dir is a copy of node_id").count()
+        log.matches("a new --cluster-key-file").count()
     };
     let previous_refusal_count = count_refusals();
     let is_refused = || count_refusals() > previous_refusal_count;
     let join_list = join_indexes.map(|index| format_address(sandbox, index)).join(",");
-    let process = sandbox.spawn_node(index, &format!("--join {join_list} --cluster-key-file {key_file}"));
+    let move_flag = previous_index.map(|index| format!("--moved-from {}", format_address(sandbox, index)));
+    let flags = format!("--join {join_list} --cluster-key-file {key_file} {}", move_flag.unwrap_or_default());
+    let process = sandbox.spawn_node(index, &flags);
     wait_until("the node listens or is refused", || {
         is_refused() || send_get(&sandbox.get_url(index.into()), "/health").is_some()
     });
@@ -35,6 +47,12 @@ fn start_node(sandbox: &Sandbox, index: u16, join_indexes: [u16; 3], key_file: &
 
 fn start_nodes(sandbox: &Sandbox, indexes: [u16; 3], key_file: &str) -> [Process; 3] {
     indexes.map(|index| start_node(sandbox, index, indexes, key_file).expect("the node was refused"))
+}
+
+/// Starts each copy with a `--moved-from` that names its original.
+fn start_moved_copies(sandbox: &Sandbox, key_file: &str) -> [Option<Process>; 3] {
+    ORIGINAL_INDEXES
+        .map(|index| start_moved_node(sandbox, COPY_INDEXES[usize::from(index)], Some(index), COPY_INDEXES, key_file))
 }
 
 fn create_client(sandbox: &Sandbox, index: u16) -> Client {
@@ -81,11 +99,7 @@ fn create_copied_cluster() -> Sandbox {
 fn test_copy_of_a_running_cluster_is_refused_until_it_is_separated() {
     let sandbox = create_copied_cluster();
     let originals = start_nodes(&sandbox, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE);
-    let assert_copies_refused = || {
-        for index in COPY_INDEXES {
-            assert!(start_node(&sandbox, index, COPY_INDEXES, ORIGINAL_KEY_FILE).is_none(), "index={index} started");
-        }
-    };
+    let assert_copies_refused = || assert!(start_moved_copies(&sandbox, ORIGINAL_KEY_FILE).iter().all(Option::is_none));
     assert_copies_refused();
     put_item(&sandbox, 0, 1);
     drop(originals);
@@ -96,7 +110,7 @@ fn test_copy_of_a_running_cluster_is_refused_until_it_is_separated() {
     for index in COPY_INDEXES {
         fs::remove_file(sandbox.get_path(&format!("node-{index}/duplicate-node"))).unwrap();
     }
-    let _copies = start_nodes(&sandbox, COPY_INDEXES, "copy.key");
+    let _copies = start_moved_copies(&sandbox, "copy.key").map(Option::unwrap);
     put_item(&sandbox, COPY_INDEXES[0], 2);
     put_item(&sandbox, 0, 3);
     assert_eq!(ORIGINAL_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 1, 3]; 3]);
@@ -113,17 +127,64 @@ fn test_nodes_move_from_addresses_that_are_closed_silent_or_held_by_another_node
     fs::rename(sandbox.get_path("node-1"), sandbox.get_path("node-0")).unwrap();
     let _silent_listener = TcpListener::bind(format_address(&sandbox, 2)).unwrap();
     let indexes = [0, COPY_INDEXES[0], COPY_INDEXES[2]];
-    let _nodes = start_nodes(&sandbox, indexes, ORIGINAL_KEY_FILE);
+    let nodes = [(0, 1), (COPY_INDEXES[0], 0), (COPY_INDEXES[2], 2)].map(|(index, previous_index)| {
+        start_moved_node(&sandbox, index, Some(previous_index), indexes, ORIGINAL_KEY_FILE).unwrap()
+    });
     put_item(&sandbox, 0, 1);
+    drop(nodes);
+    // A later start needs no flag, and ignores one that has remained.
+    let _nodes = [(0, Some(1)), (COPY_INDEXES[0], None), (COPY_INDEXES[2], None)].map(|(index, previous_index)| {
+        start_moved_node(&sandbox, index, previous_index, indexes, ORIGINAL_KEY_FILE).unwrap()
+    });
     assert_eq!(indexes.map(|index| scan_ids(&sandbox, index)), [[0, 1]; 3]);
 }
 
 #[test]
-#[should_panic(expected = "known issue 278")]
-fn test_copy_that_starts_while_its_original_is_down_stays_separate() {
+fn test_copy_without_moved_from_is_refused_while_its_original_is_down() {
     let sandbox = create_copied_cluster();
+    // The first copy is like a directory of version 8, and the second has a damaged address file.
+    fs::remove_file(sandbox.get_path("node-3/advertised-address")).unwrap();
+    fs::write(sandbox.get_path("node-4/advertised-address"), format!("{} 0\n", format_address(&sandbox, 4))).unwrap();
+    for index in COPY_INDEXES {
+        for previous_index in [None, Some(index), Some(6)] {
+            let copy = start_moved_node(&sandbox, index, previous_index, COPY_INDEXES, ORIGINAL_KEY_FILE);
+            assert!(copy.is_none(), "index={index} started with previous_index={previous_index:?}");
+        }
+    }
+    let address_path = sandbox.get_path("node-0/advertised-address");
+    fs::remove_file(&address_path).unwrap();
+    let _originals = start_nodes(&sandbox, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE);
+    assert!(fs::read_to_string(address_path).unwrap().starts_with(&format_address(&sandbox, 0)));
+    assert_eq!(scan_ids(&sandbox, 0), [0]);
+}
+
+#[test]
+fn test_copy_of_a_waiting_node_is_refused() {
+    let sandbox = Sandbox::new();
+    create_key(&sandbox, ORIGINAL_KEY_FILE);
+    drop(start_node(&sandbox, 0, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap());
+    fs::rename(sandbox.get_path("node-0"), sandbox.get_path("node-1")).unwrap();
+    assert!(start_node(&sandbox, 1, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).is_none());
+}
+
+#[test]
+fn test_copy_with_a_new_key_stays_separate_while_its_original_is_down() {
+    let sandbox = create_copied_cluster();
+    create_key(&sandbox, "copy.key");
     let _originals = [0, 1].map(|index| start_node(&sandbox, index, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap());
-    let Some(_copy) = start_node(&sandbox, COPY_INDEXES[2], COPY_INDEXES, ORIGINAL_KEY_FILE) else { return };
+    let _copies = start_moved_copies(&sandbox, "copy.key").map(Option::unwrap);
     put_item(&sandbox, COPY_INDEXES[2], 1);
-    assert_eq!(scan_ids(&sandbox, 0), [0], "known issue 278");
+    put_item(&sandbox, 0, 2);
+    let _last_original = start_node(&sandbox, 2, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap();
+    assert_eq!(ORIGINAL_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 2]; 3]);
+    assert_eq!(COPY_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 1]; 3]);
+}
+
+#[test]
+fn test_local_cluster_starts_on_another_port_after_a_failed_first_start() {
+    let sandbox = Sandbox::new();
+    let waiting_node = sandbox.spawn_node(0, &format!("--peer-listen {}", format_address(&sandbox, 6)));
+    wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+    drop(waiting_node);
+    Cluster::start_in(sandbox, "").wait_until_healthy();
 }

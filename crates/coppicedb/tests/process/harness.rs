@@ -158,6 +158,19 @@ impl Sandbox {
         self.spawn_command(&format!("node {common} {resources} {arguments}"))
     }
 
+    /// Returns the `--moved-from` flag that the extracted directory of `node_index` needs on this sandbox's ports. It
+    /// reads the flag from the refusal of a copy, so the directory itself stays unchanged.
+    pub fn find_moved_from_flag(&self, node_index: u16) -> String {
+        let paths = [format!("node-{node_index}"), "probed-node".into()].map(|name| self.get_path(&name));
+        assert!(Command::new("cp").arg("-a").args(&paths).status().unwrap().success());
+        let port = self.first_port + MAX_NODE_COUNT - 1;
+        let output = self.run_command(&format!("node --data-dir probed-node --threads 1 --listen 127.0.0.1:{port}"));
+        fs::remove_dir_all(&paths[1]).unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        let address = stderr.split_whitespace().skip_while(|word| *word != "--moved-from").nth(1);
+        format!("--moved-from {}", address.unwrap_or_else(|| panic!("stderr={stderr}")))
+    }
+
     fn spawn_logged(&self, mut command: Command, log_path: &Path) -> Process {
         let log = fs::File::options().create(true).append(true).open(log_path).unwrap();
         Process(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())

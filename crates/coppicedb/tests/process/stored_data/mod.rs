@@ -48,13 +48,13 @@ struct Server {
 
 impl Server {
     fn start_node(sandbox: Sandbox) -> Self {
-        Self::start_shards(sandbox, 1)
+        Self::start_shards(sandbox, 1, "")
     }
 
-    fn start_shards(sandbox: Sandbox, shard_count: usize) -> Self {
+    fn start_shards(sandbox: Sandbox, shard_count: usize, flags: &str) -> Self {
         // Without splits by heat, the tree does not depend on the speed of the machine.
         let limits = format!("--split-size {SPLIT_SIZE_BYTES} --split-write-rate 1000000 --split-read-rate 1000000");
-        let process = sandbox.spawn_node(0, &format!("{limits} --memory 368MB --threads {}", 2 * shard_count));
+        let process = sandbox.spawn_node(0, &format!("{limits} {flags} --memory 368MB --threads {}", 2 * shard_count));
         wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
         Self { process, client: Client::new(vec![sandbox.get_url(0)]), sandbox }
     }
@@ -134,7 +134,8 @@ fn check_archive(archive_path: &Path) -> bool {
     let sandbox = Sandbox::new();
     run_tar(&sandbox, "--extract", archive_path, &[]);
     let mut manifest: Manifest = serde_json::from_slice(&fs::read(sandbox.get_path(MANIFEST_NAME)).unwrap()).unwrap();
-    let mut server = Server::start_node(sandbox);
+    let moved_from_flag = sandbox.find_moved_from_flag(0);
+    let mut server = Server::start_shards(sandbox, 1, &moved_from_flag);
     assert_eq!(server.list_partitions(), manifest.partitions);
     let table_names = server.client.call_operation("ListTables", &json!({})).unwrap()["TableNames"].take();
     assert_eq!(table_names, json!([TABLE_NAME]));
@@ -151,7 +152,7 @@ fn check_archive(archive_path: &Path) -> bool {
 
     for shard_count in [2, 1] {
         drop(server.process);
-        server = Server::start_shards(server.sandbox, shard_count);
+        server = Server::start_shards(server.sandbox, shard_count, "");
         wait_until("the replicas are spread over the shards", || {
             ["coppice_shards", "coppice_shards_with_replicas"].map(|name| server.fetch_metric(name))
                 == [shard_count as f64; 2]
