@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 /// The logged high-water mark runs this far ahead of the clock, so that it is not written with every entry.
 ///
 /// A new leader continues from the mark, so each election can advance every hybrid clock that it reaches by this much.
-/// The gains add up, and a backup disputes a second around which they exceed 5 s.
 const HIGH_WATER_MARGIN_NS: u64 = 50_000_000;
 /// The margin of a record that states none, as those of data directories before version 7.
 const DEFAULT_MARGIN_NS: u64 = 1_000_000_000;

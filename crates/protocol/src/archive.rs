@@ -165,7 +165,10 @@ pub enum ArchiveRequest {
     Publish { tables: Vec<TablePublication>, created_unix_ms: u64 },
     /// Cuts `range` out of its leaf and migrates it. Answered by `Placed` once `destination` owns its start.
     PlaceRange { range: KeyRange, destination: GroupId },
-    /// Answered by `Done` at once, without a confirmation of the leader.
+    /// Issues a timestamp above those of all earlier writes and votes of the group, and below those of all later ones,
+    /// whichever leader executes them. Answered by `Issued`.
+    IssueTimestamp,
+    /// Answered at once, without a confirmation of the leader: by `Done` if its budget allows a pause of the writes.
     Probe,
     /// Defers the group's writes and prepares for up to [`MAX_WRITE_PAUSE`]. Answered by `Paused` at once.
     PauseWrites { pause_id: u64 },
@@ -188,6 +191,7 @@ impl ArchiveRequest {
             | Self::ReadTokens { .. }
             | Self::FinishLoad(_)
             | Self::Ping
+            | Self::IssueTimestamp
             | Self::Probe
             | Self::PauseWrites { .. }
             | Self::ResumeWrites { .. }
@@ -227,6 +231,7 @@ pub enum ArchiveResponse {
     Placed,
     /// No earlier write of the group has a higher timestamp.
     Paused(Timestamp),
+    Issued(Timestamp),
     NameInUse(String),
     Outdated,
     /// The oldest change first.

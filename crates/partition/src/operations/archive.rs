@@ -147,6 +147,10 @@ impl PartitionLeader {
             }
             ArchiveRequest::Ping => Some(ArchiveResponse::Done { map_version: context.map.version }),
             ArchiveRequest::Publish { .. } | ArchiveRequest::ConfirmTables { .. } => None,
+            ArchiveRequest::IssueTimestamp => Some(ArchiveResponse::Issued(self.state.issue_timestamp(context))),
+            ArchiveRequest::Probe if !self.pause.has_budget(context.now) => {
+                return reply_at_once(ArchiveResponse::Outdated);
+            }
             ArchiveRequest::Probe => return reply_at_once(ArchiveResponse::Done { map_version: context.map.version }),
             &ArchiveRequest::PauseWrites { pause_id } => return reply_at_once(self.pause_writes(context, pause_id)),
             &ArchiveRequest::ResumeWrites { pause_id, timestamp } => self.resume_writes(context, pause_id, timestamp),

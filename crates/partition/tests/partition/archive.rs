@@ -99,10 +99,13 @@ fn test_mark_stays_below_a_transaction_whose_token_is_pending() {
     }
 }
 
-/// A second without a pause has the writes up to any timestamp, so it keeps their order only if their timestamps do.
+/// The timestamps of two groups need not follow real time. They do across a restore point that has paused both groups.
 #[test]
-#[should_panic(expected = "known issue 129")]
-fn test_later_write_of_another_group_has_a_higher_timestamp() {
+fn test_only_a_pause_orders_the_timestamps_of_unrelated_writes() {
+    assert_eq!([false, true].map(is_later_write_ordered), [false, true]);
+}
+
+fn is_later_write_ordered(has_pause: bool) -> bool {
     let mut cluster = Cluster::new();
     let keys = [0, 49].map(|index| create_key("player", index));
     (0..50).for_each(|index| cluster.write_item(create_put(&create_key("player", index), 0)));
@@ -123,10 +126,26 @@ fn test_later_write_of_another_group_has_a_higher_timestamp() {
         }
     };
     let earlier_timestamp = write_item(&mut cluster, &keys[0]);
+    if has_pause {
+        let mut call_group = |group_id, request| match cluster.execute_request(group_id, GroupRequest::Archive(request))
+        {
+            Ok(GroupResponse::Archive(response)) => *response,
+            result => panic!("result={result:?}"),
+        };
+        let timestamps =
+            [ROOT, OTHER].map(|id| match call_group(id, ArchiveRequest::PauseWrites { pause_id: 1 }.into()) {
+                ArchiveResponse::Paused(timestamp) => timestamp,
+                response => panic!("response={response:?}"),
+            });
+        let timestamp = timestamps[0].max(timestamps[1]);
+        for group_id in [ROOT, OTHER] {
+            call_group(group_id, ArchiveRequest::ResumeWrites { pause_id: 1, timestamp }.into());
+        }
+    }
     // The other group's leader is on a node that has not yet heard of that clock.
     cluster.reset_clock();
     cluster.fail_over(OTHER);
-    assert!(write_item(&mut cluster, &keys[1]) > earlier_timestamp, "known issue 129");
+    write_item(&mut cluster, &keys[1]) > earlier_timestamp
 }
 
 #[test]

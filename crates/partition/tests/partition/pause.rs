@@ -61,3 +61,46 @@ fn test_new_leader_confirms_no_earlier_pause_and_stays_above_a_confirmed_one() {
     cluster.fail_over(ROOT);
     assert!(matches!(call_archive(&mut cluster, PAUSE), ArchiveResponse::Paused(time) if time > FUTURE_TIME));
 }
+
+/// Asks for a pause of `pause_ms` in each of 180 seconds, and returns the milliseconds that each second was paused for.
+fn request_pauses(pause_ms: u64) -> Vec<u64> {
+    let mut cluster = Cluster::new();
+    let request_pause = |_| {
+        let has_budget = call_archive(&mut cluster, ArchiveRequest::Probe) != ArchiveResponse::Outdated;
+        assert_eq!(matches!(call_archive(&mut cluster, PAUSE), ArchiveResponse::Paused(_)), has_budget);
+        cluster.advance_time(Duration::from_millis(pause_ms));
+        call_archive(&mut cluster, RESUME);
+        cluster.advance_time(Duration::from_millis(1_000 - pause_ms));
+        if has_budget { pause_ms } else { 0 }
+    };
+    (0..180).map(request_pause).collect()
+}
+
+#[test]
+fn test_slow_pauses_stay_within_the_budget_and_are_still_tried_in_each_minute() {
+    for pause_ms in [9, 25, 50] {
+        for window in request_pauses(pause_ms).windows(60) {
+            let total_ms: u64 = window.iter().sum();
+            assert!((1..=480).contains(&total_ms), "pause_ms={pause_ms} total_ms={total_ms}");
+        }
+    }
+}
+
+#[test]
+fn test_pause_of_a_round_trip_between_zones_is_never_skipped() {
+    assert_eq!(request_pauses(5), [5; 180]);
+}
+
+#[test]
+fn test_issued_timestamp_is_confirmed_and_binds_a_later_leader() {
+    let mut cluster = Cluster::new();
+    cluster.advance_time(Duration::from_secs(1));
+    let response = call_archive(&mut cluster, ArchiveRequest::IssueTimestamp);
+    let ArchiveResponse::Issued(timestamp) = response else { panic!("response={response:?}") };
+    assert!(cluster.last_reply_barrier.needs_confirmation);
+    cluster.reset_clock();
+    cluster.fail_over(ROOT);
+    let request_id = cluster.submit_write(create_put(&create_key("player", 0), 1));
+    let reply = cluster.take_reply(request_id);
+    assert!(matches!(reply, Some(Ok(GroupResponse::Write(Ok(receipt)))) if receipt.timestamp > timestamp));
+}
