@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/internals/formats.md`.
-const FORMAT_VERSION: u8 = 8;
+const FORMAT_VERSION: u8 = 9;
 const HEADER_FIELD_COUNT: usize = 7;
 /// The size of an encoded [`Header`], with the version byte.
 pub const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;

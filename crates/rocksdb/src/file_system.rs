@@ -27,7 +27,7 @@ impl Drop for DirectoryLock {
     }
 }
 
-const SEGMENT_SUFFIX: &str = ".segment";
+pub(crate) const SEGMENT_SUFFIX: &str = ".segment";
 
 pub(crate) struct LogDirectory {
     path: PathBuf,

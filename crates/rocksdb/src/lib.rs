@@ -19,6 +19,7 @@ mod read_monitor;
 mod scan;
 mod start_reserve;
 mod status;
+mod stored_format;
 #[cfg(test)]
 mod system_call_faults;
 mod tables;
@@ -34,6 +35,7 @@ use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
 pub use marker::get_default_runtime_directory;
 pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
+pub use stored_format::{StoredFormat, read_stored_format};
 
 use crate::engine::RocksEngine;
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};

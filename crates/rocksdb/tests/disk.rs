@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
-use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_rocksdb::{StoredFormat, TableIo, open_disk, read_stored_format};
 use coppicedb_storage::model_check::{StoreModel, generate_spaces};
 use coppicedb_storage::{OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
 use tempfile::TempDir;
@@ -316,4 +316,18 @@ fn test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint
     (0..20u32).for_each(|number| opened.storage.delete(SPACE, &number.to_be_bytes()));
     (0..600).for_each(|_| opened.storage.handle_tick());
     assert!(opened.storage.needs_checkpoint(), "known issue 110: the deletions wait for the periodic checkpoint");
+}
+
+#[test]
+fn test_stored_format_is_read_without_opening_the_directory() {
+    let directories = Directories::new();
+    let data_directory = directories.0.path();
+    assert_eq!(read_stored_format(data_directory).unwrap(), StoredFormat::Empty);
+    assert_eq!(fs::read_dir(data_directory).unwrap().count(), 0);
+
+    let _opened = directories.open_storage().unwrap();
+    assert!(matches!(read_stored_format(data_directory).unwrap(), StoredFormat::Version(9..)));
+
+    fs::write(data_directory.join("log/checkpoint"), [7; 100]).unwrap();
+    assert_eq!(read_stored_format(data_directory).unwrap(), StoredFormat::Unknown);
 }

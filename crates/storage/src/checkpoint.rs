@@ -10,7 +10,7 @@ use crate::storage::EventKind;
 use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
 
 /// Version of everything in a data directory, including the records that higher layers store; see `docs/internals/formats.md`.
-const FORMAT_VERSION: u32 = 8;
+const FORMAT_VERSION: u32 = 9;
 
 /// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,11 @@ pub fn is_earlier_checkpoint(metadata: &Bytes, other_metadata: &Bytes) -> bool {
     matches!(results, [Ok(checkpoint), Ok(other)] if checkpoint.id < other.id)
 }
 
+/// Returns the data directory's format version, with which the checkpoint `metadata` of every release starts.
+pub fn decode_format_version(metadata: &[u8]) -> Option<u32> {
+    metadata.first_chunk().copied().map(u32::from_le_bytes)
+}
+
 impl CheckpointMetadata {
     pub fn encode(&self) -> Vec<u8> {
         let LogPosition { file_number, offset, frame_number, checksum, sequence } = self.position;
@@ -48,7 +53,7 @@ impl CheckpointMetadata {
 
     /// Returns whether the valid metadata `encoded` has the version that this release writes.
     pub fn has_current_format(encoded: &[u8]) -> bool {
-        encoded.starts_with(&FORMAT_VERSION.to_le_bytes())
+        decode_format_version(encoded) == Some(FORMAT_VERSION)
     }
 
     pub fn decode(mut input: Bytes) -> Result<Self, OpenError> {

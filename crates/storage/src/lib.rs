@@ -28,7 +28,7 @@ mod storage;
 mod store;
 mod write_buffer;
 
-pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker, is_earlier_checkpoint};
+pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker, decode_format_version, is_earlier_checkpoint};
 pub use config::StorageConfig;
 pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
