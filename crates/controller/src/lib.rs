@@ -17,7 +17,7 @@ mod versioned_map;
 pub use admin::blocked_moves::{BlockedMove, MoveKind};
 pub use admin::types::*;
 pub use agent::Agent;
-pub use controller::{Controller, LEDGER_TABLE_NAME, LONG_POLL_TIMEOUT};
+pub use controller::{Controller, LONG_POLL_TIMEOUT};
 pub use failure_domains::DomainLevel;
 pub use interface::*;
 pub use messages::encode_catalog_request;

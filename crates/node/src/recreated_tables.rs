@@ -12,7 +12,7 @@ use crate::write_lookups::{LookupOwner, UNAVAILABLE_GROUP_REASON};
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
     CallFingerprint, CallIdentity, ClientRequest, ClusterMap, FailureCause, GroupId, GroupRequest, GroupResponse,
-    GroupResult, ItemWrite, Limit, MonotonicTime, Overload, RequestDate, is_unpublished_table,
+    GroupResult, ItemWrite, Limit, MonotonicTime, Overload, RequestDate, TableKind,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::{mem, time::Duration};
@@ -67,7 +67,7 @@ impl RecreatedTableDeduplicator {
         let mut previous_tables = mem::take(&mut self.tables);
         self.unpublished_table_ids.clear();
         for table in map.tables.values() {
-            if is_unpublished_table(&table.name) && !table.is_deleting {
+            if table.get_kind() == TableKind::User && table.is_unpublished() {
                 self.unpublished_table_ids.insert(table.id);
             }
             if let Some(predecessor_ids) = predecessors.remove(&*table.name) {

@@ -23,6 +23,7 @@ mod returned_items;
 mod shard_address;
 mod statistics;
 mod store;
+mod table_kind;
 mod time;
 
 pub use archive::*;
@@ -45,4 +46,5 @@ pub use returned_items::limit_returned_items;
 pub use shard_address::*;
 pub use statistics::find_lower_median;
 pub use store::*;
+pub use table_kind::*;
 pub use time::*;

@@ -226,7 +226,7 @@ impl ClusterMap {
 
     /// Returns the tables that clients can use.
     pub fn iterate_user_tables(&self) -> impl Iterator<Item = &Arc<TableRecord>> {
-        self.tables.values().filter(|table| is_valid_table_name(&table.name) && !table.is_deleting)
+        self.tables.values().filter(|table| table.is_active_user_table())
     }
 
     /// Returns the groups that can hold leaves.

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, LEDGER_TABLE_NAME};
+use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, NodeId, NodeState,
-    PartitionKind, TableSettings, UNKNOWN_TRY_NUMBER,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, LEDGER_TABLE_NAME, NodeId,
+    NodeState, PartitionKind, TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 

@@ -13,13 +13,10 @@ use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, DISABLING_DELAY, GroupError, GroupId,
-    JOB_TABLE_NAME, LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME, RequestId, TableChange,
-    TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_backup_state_table, is_valid_table_name,
+    JOB_TABLE_NAME, LEDGER_TABLE_NAME, LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME,
+    RequestId, TableChange, TableKind, TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc};
-
-/// The name of [`TableId::LEDGER`] in admin requests. It is not a valid name for a user's table.
-pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
@@ -196,7 +193,7 @@ impl Controller {
         match self.find_table(&table.name) {
             Some(_) => CatalogResponse::InUse,
             None if self.find_reserved_table(&table.name).is_some() => CatalogResponse::InUse,
-            None if !is_backup_state_table(&table.name) && self.count_limited_tables() >= MAX_TABLE_COUNT => {
+            None if !table.get_kind().is_backup_state() && self.count_limited_tables() >= MAX_TABLE_COUNT => {
                 CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
             }
             None => self.write_table_if_it_fits(context, table),
@@ -207,7 +204,8 @@ impl Controller {
     fn write_table_if_it_fits(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
         let tables = &self.state.get_map().tables;
         let growth_bytes = get_encoded_bytes(&table).saturating_sub(tables.get(&table.id).map_or(0, get_encoded_bytes));
-        let is_fixed_system_table = [LEDGER_TABLE_NAME, BACKUP_TABLE_NAME, JOB_TABLE_NAME].contains(&&*table.name);
+        let is_fixed_system_table =
+            matches!(table.get_kind(), TableKind::Ledger | TableKind::RestorePoints | TableKind::Jobs);
         if growth_bytes > 0 && !is_fixed_system_table {
             let catalog_bytes = get_encoded_bytes(tables) + growth_bytes;
             if catalog_bytes > MAX_CATALOG_BYTES {

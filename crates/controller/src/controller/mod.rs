@@ -11,8 +11,6 @@ mod refused_writes;
 mod state;
 mod table_changes;
 
-pub use catalog::LEDGER_TABLE_NAME;
-
 use crate::admin::blocked_moves::explain_blocked_drain;
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
 use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};

@@ -2,8 +2,8 @@
 
 use super::Controller;
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, GroupResponse, LeaderContext, RequestId, TablePublication, TableRecord,
-    is_valid_table_name, parse_reserved_name,
+    ArchiveRequest, ArchiveResponse, GroupResponse, LeaderContext, RequestId, StoredTableName, TablePublication,
+    TableRecord, TableState,
 };
 use std::sync::Arc;
 
@@ -30,7 +30,7 @@ impl Controller {
     /// Returns the table that a job is about to give the name `name`, under that name.
     pub(super) fn find_reserved_table(&self, name: &str) -> Option<Arc<TableRecord>> {
         let mut tables = self.state.get_map().tables.values();
-        let table = tables.find(|table| !table.is_deleting && parse_reserved_name(&table.name) == Some(name))?;
+        let table = tables.find(|table| table.get_state() == TableState::Reserved && table.get_final_name() == name)?;
         Some(Arc::new(TableRecord { name: name.into(), ..(**table).clone() }))
     }
 
@@ -44,9 +44,10 @@ impl Controller {
         let (mut tables, table_count) = (Vec::new(), publications.len());
         for TablePublication { table_id, name, is_deletion_protected, time_to_live_attribute } in publications {
             let table = self.state.get_map().tables.get(&table_id);
-            let table = table.filter(|table| table.name != name && !is_valid_table_name(&table.name));
-            let Some(table) = table.filter(|table| !table.is_deleting) else { continue };
-            let final_name = parse_reserved_name(&name).unwrap_or(&name);
+            let Some(table) = table.filter(|table| table.name != name && table.is_unpublished()) else {
+                continue;
+            };
+            let final_name = StoredTableName::parse_name(&name).get_final_name();
             if self.state.get_table_ids().contains_key(final_name) {
                 return ArchiveResponse::NameInUse(final_name.into());
             }

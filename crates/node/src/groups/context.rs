@@ -5,7 +5,7 @@ use crate::peers::Peers;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
-    MonotonicTime, NodeId, Overload, is_backup_state_table,
+    MonotonicTime, NodeId, Overload,
 };
 use coppicedb_replica::{BarrierToken, ReplicaHost};
 use coppicedb_router::{RouteCache, TryId};
@@ -98,7 +98,7 @@ impl GroupContext<'_> {
 
     fn is_backup_state_write(&self, request: &GroupRequest) -> bool {
         let GroupRequest::Write { write, .. } = request else { return false };
-        self.map.tables.get(&TableId::from_key(&write.key)).is_some_and(|table| is_backup_state_table(&table.name))
+        self.map.tables.get(&TableId::from_key(&write.key)).is_some_and(|table| table.get_kind().is_backup_state())
     }
 
     pub(super) fn create_not_leader_error(&self, group_id: GroupId) -> GroupError {

@@ -2,7 +2,7 @@
 
 use crate::assert_committed;
 use crate::harness::*;
-use coppicedb_controller::{AdminRequest, AdminResponse, LEDGER_TABLE_NAME};
+use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_protocol::*;
 use std::collections::BTreeSet;
 use std::time::Duration;
