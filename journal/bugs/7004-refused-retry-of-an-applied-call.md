@@ -32,3 +32,12 @@ For 320 s after a deletion, each write to that name asks every group. Those call
 **Tests.** `test_table_error_is_reported_only_if_no_try_applies`, `test_delayed_try_does_not_apply_after_its_retry_reported_a_missing_table`, `test_retry_of_a_write_that_fails_authentication_has_an_unknown_outcome`,
 `test_delayed_unnumbered_try_does_not_apply_to_a_table_that_was_created_after_its_retry` and `test_refusal_is_published_with_the_next_table_until_its_record_expires`.
 `test_unnumbered_retry_of_an_applied_call_is_not_refused_for_its_revoked_key` is expected to fail.
+
+## The remaining case is closed
+
+The argument above shows that a node cannot tell the two requests apart. It does not show that the node must claim "not applied": 500 with the cause in its message is true for both.
+Every possible retry of a write now gets that answer if it fails authentication, by the predicate that overload already uses (`Request::is_possible_retry`). The narrower rule, "an id and no number", would have
+missed the Ruby releases that count from 0, and the SDKs for .NET and C++, which resend attempt 1.
+
+With a wrong key, a write of these SDKs now fails only after its retries. An SDK that corrects its clock from `InvalidSignatureException` does so on a read, which keeps its 400.
+The test above now passes, and also checks the message, a read and a numbered first attempt.

@@ -24,3 +24,11 @@ A try that a later one has superseded is answered at once too. The expected fail
 An original that reaches its node only after its copy is known issue 3.
 
 **Tests.** `test_unknown_outcome_is_not_reported_while_the_original_of_a_copy_can_apply` in `crates/api/tests/protocol/deadlines.rs`, and the four after it, of which one is the expected failure.
+
+## P7 is narrowed
+
+The open case is not fixed. P7 no longer says that a 500 is conclusive at once: a read is conclusive after 6 s, whatever the client saw. A gateway that sheds attempt 1 of the SDK for C++ has the same input
+whether or not an original runs on another node, and delaying every such 500 was measured above. `test_original_of_a_shed_copy_does_not_apply_after_its_lifetime` replaces the expected failure.
+
+The checkers of `tests/promises`, the simulator and `coppice bench` are unchanged. They see every request that they send, copies included, and rely only on a request not applying after its own 500.
+That still holds, and it is stricter than P7.

@@ -2,8 +2,8 @@
 //! work. Linux only. Run `cargo bench -p coppicedb-api`; a further argument selects operations by name.
 
 use coppicedb_api::{
-    AccessKey, Backend, CredentialStore, Operation, OtherRequest, OtherResponse, Server, ServerConfig, Signer,
-    TableStatistics,
+    AccessKey, Backend, CredentialStore, DatedStream, Operation, OtherRequest, OtherResponse, Server, ServerConfig,
+    Signer, TableStatistics,
 };
 use coppicedb_model::{Item, KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
@@ -148,13 +148,18 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     tokio::task::LocalSet::new().block_on(&runtime, async {
         let server = Rc::new(Server::new(ConstantBackend { map, item }, config));
+        let task_server = server.clone();
+        tokio::task::spawn_local(async move { task_server.record_polls().await });
         listener.set_nonblocking(true).unwrap();
         let listener = tokio::net::TcpListener::from_std(listener).unwrap();
         loop {
             let server = server.clone();
             let (stream, _) = listener.accept().await.unwrap();
             stream.set_nodelay(true).unwrap();
-            tokio::task::spawn_local(async move { server.serve_connection(stream, || Some(Default::default())).await });
+            tokio::task::spawn_local(async move {
+                let clock = server.create_arrival_clock(tokio::time::Instant::now());
+                server.serve_connection(DatedStream::new(stream, clock, |_| false)).await;
+            });
         }
     });
 }

@@ -1,138 +1,201 @@
-//! Dates the requests of one connection, so that a write's deadline starts when it reached this machine.
+//! Dates the requests of one connection. The date fences tokens, and starts a write's deadline.
 //!
-//! Invariant: a request is dated at most [`MAX_UNMEASURED_AGE`] after the kernel received its last byte, whatever pause
-//! the process had and whatever the client has sent since. If flow control has held that byte at the sender, the time in
-//! which this node did not read counts too.
+//! A request's first byte is dated by the last poll of the event loop that found the connection's socket and its TLS
+//! buffer empty. A new connection was empty when it was established.
+//!
+//! Invariants, whatever pause the process had and whatever the client has sent since:
+//!
+//! - [`Arrival::first_byte_at`] is not after the time at which the kernel received the first byte.
+//! - [`Arrival::received_at`] is at most [`MAX_UNCONFIRMED_WAIT`] after the time at which it received the last byte. It
+//!   excludes the time in which flow control held that byte at the sender because this node did not read.
 
+use bytes::BufMut;
 use coppicedb_protocol::REQUEST_TIMEOUT;
-use std::{cell::Cell, time::Duration};
+use std::task::{Context, Poll, ready};
+use std::{cell::Cell, future::poll_fn, io, pin::pin, time::Duration};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// The kernel is asked for a request's age only if it can be older than this, is a write transaction or needs several reads.
-const MAX_UNMEASURED_AGE: Duration = Duration::from_secs(1);
-/// How long after it reached a gateway's machine a request can apply.
-pub(crate) const MAX_REQUEST_LIFETIME: Duration = REQUEST_TIMEOUT.saturating_add(MAX_UNMEASURED_AGE);
-/// How often a running thread notes the time.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// Covers the resolution of the kernel's idle times.
-const PAUSE_END_MARGIN: Duration = Duration::from_millis(20);
+/// How long after it reached a gateway's machine a request can apply. It has a margin over [`MAX_UNCONFIRMED_WAIT`].
+pub(crate) const MAX_REQUEST_LIFETIME: Duration = REQUEST_TIMEOUT.saturating_add(Duration::from_secs(1));
+/// Tokio's timer adds up to 2 ms, so polls are at most 5 ms apart.
+const POLL_INTERVAL: Duration = Duration::from_millis(3);
+/// A wait for the client counts until this long after the last poll that found the socket empty. Otherwise none of the
+/// waits of an upload would count if its packets were less than [`POLL_INTERVAL`] apart.
+const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(100);
 
-/// The latest two times in which a thread did not run for over [`MAX_UNMEASURED_AGE`]. Any byte resets the kernel's idle time,
-/// also one that TLS or HTTP discards, so a request that seems to have arrived in one can be as old as its start.
-#[derive(Default)]
-pub(crate) struct PauseMonitor {
-    /// `None` while no heartbeat runs.
-    running_at: Cell<Option<Instant>>,
-    /// The start and the end of each, oldest first. A short run between them may not have read every connection.
-    pauses: Cell<[Option<(Instant, Instant)>; 2]>,
+/// The time of the latest poll of one thread's event loop.
+pub(crate) struct PollClock {
+    /// Every task whose socket received input before this time, and which was waiting for it, has run since.
+    polled_at: Cell<Instant>,
+    connection_count: Cell<usize>,
+    new_connection: Notify,
 }
 
-impl PauseMonitor {
-    pub fn record_heartbeat(&self, now: Instant) {
-        if let Some(running_at) = self.running_at.replace(Some(now)).filter(|&time| now > time + MAX_UNMEASURED_AGE) {
-            self.pauses.set([self.pauses.get()[1], Some((running_at, now))]);
+impl PollClock {
+    pub fn new() -> Self {
+        Self { polled_at: Cell::new(Instant::now()), connection_count: Cell::new(0), new_connection: Notify::new() }
+    }
+
+    pub async fn record_polls(&self) {
+        loop {
+            while self.connection_count.get() == 0 {
+                self.new_connection.notified().await;
+            }
+            let started_at = Instant::now();
+            // The runtime polls the sockets, and then queues this task behind those that the poll has woken.
+            tokio::task::yield_now().await;
+            self.polled_at.set(started_at);
+            tokio::time::sleep_until(started_at + POLL_INTERVAL).await;
         }
     }
 
-    /// Includes a pause that has just ended, and that no heartbeat has recorded yet.
-    fn list_pauses(&self) -> impl Iterator<Item = (Instant, Instant)> {
-        if self.running_at.get().is_some() {
-            self.record_heartbeat(Instant::now());
-        }
-        self.pauses.get().into_iter().flatten()
-    }
-
-    /// Returns the earliest arrival of a request whose connection received its latest byte at `received_at`.
-    pub fn account_for_pause(&self, received_at: Instant) -> Instant {
-        let pause = self.list_pauses().find(|&(_, end)| received_at <= end + PAUSE_END_MARGIN);
-        pause.map_or(received_at, |(start, _)| start.min(received_at))
-    }
-
-    /// Returns the time since `started_at`, without its pauses.
-    pub fn measure_running_time(&self, started_at: Instant) -> Duration {
-        let paused_duration = self.list_pauses().map(|(start, end)| end - start.max(started_at)).sum();
-        started_at.elapsed().saturating_sub(paused_duration)
+    /// Returns whether the runtime's record of a socket's readiness can date from before a pause.
+    pub fn is_stale(&self, now: Instant) -> bool {
+        now > self.polled_at.get() + MAX_UNCONFIRMED_WAIT
     }
 }
 
-/// How long ago the kernel last moved data on a connection. Both start when the connection is established.
-#[derive(Clone, Copy, Debug, Default)]
-#[allow(missing_docs)]
-pub struct IdleTimes {
-    pub since_receive: Duration,
-    pub since_send: Duration,
-}
-
-/// When a request reached this machine.
+/// When a request, or other input, reached this machine.
+#[derive(Clone, Copy)]
 pub(crate) struct Arrival {
-    /// The start of a write's deadline.
+    /// A cancellation after this time fences a transaction with the same token.
+    pub first_byte_at: Instant,
+    /// `first_byte_at` plus the time for which this node has since waited for the client. A write's deadline starts here.
     pub received_at: Instant,
-    /// The time from the arrival of the first bytes until `received_at`. It can include pauses of the process that are
-    /// too short for the [`PauseMonitor`], so the client can have sent the whole request at its start.
-    pub upload_duration: Duration,
 }
 
-#[derive(Default)]
-pub(crate) struct ArrivalClock {
-    /// No unanswered request arrived before this.
-    earliest_arrival: Option<Instant>,
-    /// When the request that is being read would have been complete, had this node read all input at once: the arrival
-    /// of its first bytes, plus the waits for the others. `None` if one read has completed it.
-    upload_end: Option<Instant>,
-    /// The arrival of those first bytes.
-    upload_start: Option<Instant>,
+/// Dates the input that has not yet been read from one connection.
+pub struct ArrivalClock<'a> {
+    poll_clock: &'a PollClock,
+    /// An earlier poll did not include the socket.
+    registered_at: Instant,
+    unread_input: Arrival,
 }
 
-impl ArrivalClock {
-    /// Returns whether [`Self::date_request`] needs the idle times for a request that was read at `read_at`.
-    pub fn needs_idle_times(&self, read_at: Instant) -> bool {
-        self.earliest_arrival.is_none_or(|earliest| read_at > earliest + MAX_UNMEASURED_AGE)
+/// A read that has found the socket empty.
+#[derive(Clone, Copy)]
+struct PendingRead {
+    started_at: Instant,
+    has_partial_record: bool,
+}
+
+impl<'a> ArrivalClock<'a> {
+    pub(crate) fn new(poll_clock: &'a PollClock, empty_at: Instant) -> Self {
+        poll_clock.connection_count.update(|count| count + 1);
+        poll_clock.new_connection.notify_one();
+        let unread_input = Arrival { first_byte_at: empty_at, received_at: empty_at };
+        Self { poll_clock, registered_at: Instant::now(), unread_input }
     }
 
-    /// Notes that the request whose first bytes were read at `read_at` is incomplete. The kernel's idle time is that of
-    /// those bytes only until the next read, which lets the sender continue.
-    pub fn start_upload(
+    /// Runs `future`, such as a TLS handshake. While it is pending, it must wait for the socket and hold no byte of a request.
+    pub async fn wait_for_input<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        self.measure_wait(|context| (future.as_mut().poll(context), false)).await.0
+    }
+
+    /// Returns the output of `poll_input`, and how long it has waited for the client. `poll_input` also returns whether
+    /// the TLS buffer holds part of a record.
+    async fn measure_wait<T>(
         &mut self,
-        read_at: Instant,
-        get_idle_times: impl Fn() -> Option<IdleTimes>,
-        pauses: &PauseMonitor,
-    ) {
-        if self.upload_end.is_none() {
-            let date_first_bytes = |times: IdleTimes| pauses.account_for_pause(read_at - times.since_receive);
-            self.upload_start = Some(get_idle_times().map_or(read_at, date_first_bytes));
-            self.upload_end = self.upload_start;
+        mut poll_input: impl FnMut(&mut Context<'_>) -> (Poll<T>, bool),
+    ) -> (T, Duration) {
+        let mut pending_read = None;
+        let mut wait_duration = Duration::ZERO;
+        poll_fn(|context| {
+            // Input from before the latest poll would have woken this task earlier.
+            if let Some(read) = pending_read.take() {
+                wait_duration += self.record_wait(read, Instant::now());
+            }
+            let (result, has_partial_record) = poll_input(context);
+            // A task without cooperative budget gets `Pending` also from a socket that has input.
+            if result.is_pending() && tokio::task::coop::has_budget_remaining() {
+                let read = *pending_read.insert(PendingRead { started_at: Instant::now(), has_partial_record });
+                self.record_wait(read, read.started_at);
+            }
+            result.map(|output| (output, wait_duration))
+        })
+        .await
+    }
+
+    /// Notes that the latest poll found the socket empty. Returns how long `read` has waited for the client.
+    fn record_wait(&mut self, read: PendingRead, now: Instant) -> Duration {
+        let polled_at = self.poll_clock.polled_at.get();
+        let empty_at = if polled_at >= self.registered_at { polled_at } else { self.unread_input.first_byte_at };
+        let ended_at = now.min(empty_at + MAX_UNCONFIRMED_WAIT);
+        let wait_duration = ended_at.saturating_duration_since(read.started_at);
+        if read.has_partial_record {
+            self.unread_input.received_at += wait_duration;
+        } else {
+            self.unread_input = Arrival { first_byte_at: empty_at, received_at: ended_at };
         }
+        wait_duration
+    }
+}
+
+impl Drop for ArrivalClock<'_> {
+    fn drop(&mut self) {
+        self.poll_clock.connection_count.update(|count| count - 1);
+    }
+}
+
+/// A connection's stream, with the dates of the input that has been read from it.
+pub struct DatedStream<'a, S> {
+    /// Only the methods of this type read from it.
+    pub(crate) inner: S,
+    has_partial_record: fn(&S) -> bool,
+    clock: ArrivalClock<'a>,
+    /// The request that [`Self::date_request`] returns next, once a byte of it has been read.
+    next_request: Option<Arrival>,
+    /// The input of the latest [`Self::read_request_bytes`].
+    latest_read: Arrival,
+}
+
+impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
+    /// `has_partial_record` returns whether `stream` has read bytes from its socket that it cannot decrypt yet.
+    pub fn new(stream: S, clock: ArrivalClock<'a>, has_partial_record: fn(&S) -> bool) -> Self {
+        Self { inner: stream, has_partial_record, latest_read: clock.unread_input, clock, next_request: None }
     }
 
-    /// Notes that this node has waited for the client's input since `started_at`.
-    pub fn record_wait(&mut self, started_at: Instant, pauses: &PauseMonitor) {
-        self.upload_end = self.upload_end.map(|end| end + pauses.measure_running_time(started_at));
+    /// Returns the stream, and a time before which none of its unread input arrived.
+    pub fn into_parts(self) -> (S, Instant) {
+        (self.inner, self.clock.unread_input.first_byte_at)
     }
 
-    /// Returns the time of arrival of the next request. `is_followed` tells whether more input had arrived when
-    /// `idle_times` were measured, so that they do not describe this request.
-    pub fn date_request(
-        &mut self,
-        read_at: Instant,
-        idle_times: Option<IdleTimes>,
-        is_followed: bool,
-        pauses: &PauseMonitor,
-    ) -> Arrival {
-        let arrived_at = match (idle_times, self.earliest_arrival) {
-            (None, _) if !self.needs_idle_times(read_at) => read_at,
-            (Some(times), _) if !is_followed => read_at - times.since_receive,
-            (_, Some(earliest_arrival)) => earliest_arrival,
-            (Some(times), None) => read_at - times.since_send.max(times.since_receive),
-            (None, None) => read_at - REQUEST_TIMEOUT,
+    async fn read_bytes(&mut self, buffer: &mut impl BufMut) -> (io::Result<usize>, Duration) {
+        let poll_input = |context: &mut Context<'_>| {
+            let result = pin!(self.inner.read_buf(buffer)).poll(context);
+            (result, (self.has_partial_record)(&self.inner))
         };
-        self.earliest_arrival = match (is_followed, idle_times) {
-            (true, _) => self.earliest_arrival.or(Some(arrived_at)),
-            (false, Some(_)) => Some(arrived_at),
-            (false, None) => Some(read_at),
-        };
-        let arrived_at = if idle_times.is_some() { pauses.account_for_pause(arrived_at) } else { arrived_at };
-        let received_at = self.upload_end.take().map_or(arrived_at, |upload_end| upload_end.min(arrived_at));
-        let upload_start = self.upload_start.take().unwrap_or(received_at);
-        Arrival { received_at, upload_duration: received_at.saturating_duration_since(upload_start) }
+        self.clock.measure_wait(poll_input).await
+    }
+
+    /// Reads once into `input`, which must hold no complete request.
+    pub(crate) async fn read_request_bytes(&mut self, input: &mut Vec<u8>) -> io::Result<usize> {
+        let (result, wait_duration) = self.read_bytes(input).await;
+        self.latest_read = self.clock.unread_input;
+        match &mut self.next_request {
+            Some(request) => request.received_at += wait_duration,
+            None => self.next_request = Some(self.latest_read),
+        }
+        result
+    }
+
+    /// Reads a byte that follows the request which was dated last. Returns `None` at the end of the stream.
+    ///
+    /// The time between two calls is not a wait. While a task executes a request, another thread can wake it, and it can
+    /// then run after [`PollClock::record_polls`].
+    pub(crate) fn poll_pipelined_byte(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
+        let mut byte = [0];
+        let size_bytes = ready!(pin!(self.read_bytes(&mut &mut byte[..])).poll(context)).0?;
+        self.next_request.get_or_insert(self.clock.unread_input);
+        Poll::Ready(Ok((size_bytes > 0).then_some(byte[0])))
+    }
+
+    /// Returns the arrival of the request that is now complete. `is_followed` tells whether later input has been read.
+    pub(crate) fn date_request(&mut self, is_followed: bool) -> Arrival {
+        let arrival = std::mem::replace(&mut self.next_request, is_followed.then_some(self.latest_read));
+        arrival.expect("a complete request has been read")
     }
 }

@@ -6,7 +6,7 @@
 //! Invariant: a possible copy whose original may still be running gets its unknown outcome only when that original can no
 //! longer apply, so a read that follows it is conclusive.
 
-use crate::arrival::{Arrival, ArrivalClock, IdleTimes, MAX_REQUEST_LIFETIME};
+use crate::arrival::{Arrival, DatedStream, MAX_REQUEST_LIFETIME};
 use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, Sleep, sleep_until};
 
@@ -143,54 +143,49 @@ impl ChunkedHead {
 
 struct Connection<'a, B, S> {
     server: &'a Server<B>,
-    stream: S,
+    stream: DatedStream<'a, S>,
     timer: DeadlineTimer,
     /// Another thread shares it only while it processes a large body.
     input: Arc<Vec<u8>>,
     response: ResponseBuffer,
-    arrival_clock: ArrivalClock,
 }
 
 impl<B: Backend> Server<B> {
     /// Serves requests on an accepted connection until either side closes it. The caller sets `TCP_NODELAY` and limits
-    /// the number of connections. `get_idle_times` returns those of `stream`, unless the kernel does not report them.
+    /// the number of connections.
     ///
     /// Returns the idle `stream` if [`Backend::should_release_connection`] asks for it.
-    pub async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        stream: S,
-        get_idle_times: impl Fn() -> Option<IdleTimes>,
-    ) -> Option<S> {
+    pub async fn serve_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
+        &'a self,
+        stream: DatedStream<'a, S>,
+    ) -> Option<DatedStream<'a, S>> {
         // A new connection sends its first request at once, so it gets the shorter timeout.
-        self.serve_requests(stream, self.config.transfer_timeout, get_idle_times).await
+        self.serve_requests(stream, self.config.transfer_timeout).await
     }
 
     /// Like [`Self::serve_connection`], for a `stream` that another server has released.
-    pub async fn resume_connection<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        stream: S,
-        get_idle_times: impl Fn() -> Option<IdleTimes>,
-    ) -> Option<S> {
-        self.serve_requests(stream, self.config.idle_timeout, get_idle_times).await
+    pub async fn resume_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
+        &'a self,
+        stream: DatedStream<'a, S>,
+    ) -> Option<DatedStream<'a, S>> {
+        self.serve_requests(stream, self.config.idle_timeout).await
     }
 
-    async fn serve_requests<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        stream: S,
+    async fn serve_requests<'a, S: AsyncRead + AsyncWrite + Unpin>(
+        &'a self,
+        stream: DatedStream<'a, S>,
         mut idle_timeout: Duration,
-        get_idle_times: impl Fn() -> Option<IdleTimes>,
-    ) -> Option<S> {
+    ) -> Option<DatedStream<'a, S>> {
         let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
         let input = Arc::new(Vec::with_capacity(INITIAL_INPUT_BYTES));
         let response = ResponseBuffer::default();
-        let mut connection =
-            Connection { server: self, stream, timer, input, response, arrival_clock: ArrivalClock::default() };
+        let mut connection = Connection { server: self, stream, timer, input, response };
         let mut shutdown = pin!(self.wait_for_shutdown());
         let termination = loop {
             if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
                 break Termination::Close;
             }
-            if let Err(termination) = connection.serve_request(&get_idle_times).await {
+            if let Err(termination) = connection.serve_request().await {
                 break termination;
             }
             if connection.input.is_empty() && self.backend.should_release_connection() {
@@ -207,13 +202,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     /// Returns whether the first bytes of a request have arrived.
     async fn wait_for_request(&mut self, timeout: Duration, shutdown: Pin<&mut impl Future<Output = ()>>) -> bool {
         if self.input.is_empty() {
-            let read = pin!(self.stream.read_buf(Arc::make_mut(&mut self.input)));
+            let read = pin!(self.stream.read_request_bytes(Arc::make_mut(&mut self.input)));
             self.timer.run_until(Instant::now() + timeout, select(read, shutdown)).await;
         }
         !self.input.is_empty()
     }
 
-    async fn serve_request(&mut self, get_idle_times: impl Fn() -> Option<IdleTimes>) -> Result<(), Termination> {
+    async fn serve_request(&mut self) -> Result<(), Termination> {
         let server = self.server;
         let started_at = Instant::now();
         let mut read_at = started_at;
@@ -224,12 +219,6 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         let request = loop {
             headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
             let request = Request::parse(&self.input, &mut headers, decoded_body_bytes).map_err(Termination::Reject)?;
-            if request
-                .as_ref()
-                .is_none_or(|request| request.has_pending_chunks || request.size_bytes > self.input.len())
-            {
-                self.arrival_clock.start_upload(started_at, &get_idle_times, &server.pauses);
-            }
             let (size_bytes, is_retry) = match request {
                 Some(request) if request.has_pending_chunks => {
                     let head = ChunkedHead::new(server, &request);
@@ -245,7 +234,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                     }
                     let progress = (request.size_bytes, request.is_possible_retry());
                     if request.expects_continue {
-                        write_message(&mut self.stream, &mut self.timer, server, CONTINUE_RESPONSE).await?;
+                        write_message(&mut self.stream.inner, &mut self.timer, server, CONTINUE_RESPONSE).await?;
                     }
                     progress
                 }
@@ -256,13 +245,10 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
             read_at = Instant::now();
         };
-        let has_resumed_recently = server.has_resumed_recently(started_at);
-        // A transaction's arrival also decides whether a cancellation with its token has fenced it.
-        let needs_idle_times = self.arrival_clock.needs_idle_times(read_at) || request.is_write_transaction();
-        let idle_times = needs_idle_times.then(get_idle_times).flatten();
+        let Arrival { first_byte_at, received_at } = self.stream.date_request(self.input.len() > request.size_bytes);
 
         server.wait_for_large_step(request.size_bytes).await;
-        if has_resumed_recently {
+        if server.poll_clock.is_stale(read_at) {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
@@ -272,12 +258,9 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 server.admit_half_closed(&request).map(|()| None).map_err(Termination::Reject)?
             }
         };
-        let is_followed = pipelined_byte.is_some() || !self.input[request.size_bytes..].trim_ascii().is_empty();
-        let Arrival { received_at, upload_duration } =
-            self.arrival_clock.date_request(read_at, idle_times, is_followed, &server.pauses);
         let disconnection = SetOnce::new();
         let mut request = request.attach_disconnection(&disconnection);
-        request.upload_duration = upload_duration;
+        request.upload_duration = received_at - first_byte_at;
         select(
             pin!(server.handle_request(&request, &mut self.response, received_at)),
             pin!(watch_stream(&mut self.stream, &mut pipelined_byte, &disconnection)),
@@ -301,7 +284,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         output_reservation.grow_to(message.len(), usize::MAX);
         // The thread first encodes its other responses. Consecutive sends cost less than sends between other work.
         requeue_task().await;
-        write_message(&mut self.stream, &mut self.timer, server, message).await?;
+        write_message(&mut self.stream.inner, &mut self.timer, server, message).await?;
 
         self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
         if is_keep_alive { Ok(()) } else { Err(Termination::Close) }
@@ -334,7 +317,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         reservation: &mut Reservation<'_>,
     ) -> Result<usize, Termination> {
         if head.expects_continue {
-            write_message(&mut self.stream, &mut self.timer, self.server, CONTINUE_RESPONSE).await?;
+            write_message(&mut self.stream.inner, &mut self.timer, self.server, CONTINUE_RESPONSE).await?;
         }
         let mut decoder = ChunkedDecoder::new(head.size_bytes);
         let max_input_bytes = head.size_bytes + MAX_BODY_BYTES + MAX_FRAMING_BYTES;
@@ -362,9 +345,8 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         let growth = self.grow_input(size_bytes, reservation);
         growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
         self.server.wait_for_large_step(self.input.len()).await;
-        let started_at = Instant::now();
-        let result = self.timer.run_until(deadline, self.stream.read_buf(Arc::make_mut(&mut self.input))).await;
-        self.arrival_clock.record_wait(started_at, &self.server.pauses);
+        let result =
+            self.timer.run_until(deadline, self.stream.read_request_bytes(Arc::make_mut(&mut self.input))).await;
         match result {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Termination::Close),
@@ -378,15 +360,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
 
     async fn close_stream(mut self, termination: Termination) {
         self.input = Arc::default();
+        let stream = &mut self.stream.inner;
         let close = async {
-            let Termination::Reject(error) = termination else { return self.stream.shutdown().await };
+            let Termination::Reject(error) = termination else { return stream.shutdown().await };
             self.server.write_error(&error, &mut self.response);
-            self.stream.write_all(self.response.finish_message(false, true)).await?;
-            self.stream.shutdown().await?;
-            while tokio::io::copy(&mut (&mut self.stream).take(DISCARD_STEP_BYTES as u64), &mut tokio::io::sink())
-                .await?
-                > 0
-            {
+            stream.write_all(self.response.finish_message(false, true)).await?;
+            stream.shutdown().await?;
+            while tokio::io::copy(&mut stream.take(DISCARD_STEP_BYTES as u64), &mut tokio::io::sink()).await? > 0 {
                 self.server.wait_for_large_step(DISCARD_STEP_BYTES).await;
             }
             Ok(())
@@ -426,12 +406,15 @@ async fn write_message<B>(
 
 /// Sets `disconnection` if the client closes the connection before it sends another byte. It never returns.
 async fn watch_stream(
-    stream: &mut (impl AsyncRead + Unpin),
+    stream: &mut DatedStream<'_, impl AsyncRead + Unpin>,
     pipelined_byte: &mut Option<u8>,
     disconnection: &SetOnce<()>,
 ) {
     if pipelined_byte.is_none() {
-        *pipelined_byte = stream.read_u8().await.inspect_err(|_| drop(disconnection.set(()))).ok();
+        *pipelined_byte = poll_fn(|context| stream.poll_pipelined_byte(context)).await.ok().flatten();
+        if pipelined_byte.is_none() {
+            disconnection.set(()).ok();
+        }
     }
     pending().await
 }
@@ -445,15 +428,13 @@ enum StreamState {
 }
 
 /// Fails if the connection was reset. On a drained socket tokio answers without a system call.
-async fn probe_stream(stream: &mut (impl AsyncRead + Unpin)) -> Result<StreamState, Termination> {
+async fn probe_stream(stream: &mut DatedStream<'_, impl AsyncRead + Unpin>) -> Result<StreamState, Termination> {
     let probe = poll_fn(|context| {
-        let mut byte = [0];
-        let mut buffer = ReadBuf::new(&mut byte);
-        Poll::Ready(match (Pin::new(&mut *stream).poll_read(context, &mut buffer), buffer.filled()) {
-            (Poll::Pending, _) => Ok(StreamState::Open { pipelined_byte: None }),
-            (Poll::Ready(Ok(())), &[byte]) => Ok(StreamState::Open { pipelined_byte: Some(byte) }),
-            (Poll::Ready(Ok(())), _) => Ok(StreamState::HalfClosed),
-            (Poll::Ready(Err(_)), _) => Err(Termination::Close),
+        Poll::Ready(match stream.poll_pipelined_byte(context) {
+            Poll::Pending => Ok(StreamState::Open { pipelined_byte: None }),
+            Poll::Ready(Ok(None)) => Ok(StreamState::HalfClosed),
+            Poll::Ready(Ok(pipelined_byte)) => Ok(StreamState::Open { pipelined_byte }),
+            Poll::Ready(Err(_)) => Err(Termination::Close),
         })
     });
     // With its cooperative budget exhausted, a task would see `Pending` on a closed socket.

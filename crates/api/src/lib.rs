@@ -22,7 +22,7 @@ mod sigv4;
 mod table_cache;
 mod target;
 
-pub use arrival::IdleTimes;
+pub use arrival::{ArrivalClock, DatedStream};
 pub use backend::{Backend, BackupState, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
 pub use role::Role;

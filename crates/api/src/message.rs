@@ -50,7 +50,7 @@ pub(crate) struct Request<'a> {
     pub body: &'a [u8],
     /// The buffer that the request starts, which another thread can share.
     pub input: &'a Arc<Vec<u8>>,
-    /// See [`crate::arrival::Arrival::upload_duration`].
+    /// See [`coppicedb_protocol::WriteTransaction::upload_duration`].
     pub upload_duration: Duration,
     /// Is set when the client closes its connection.
     disconnection: Option<&'a SetOnce<()>>,
@@ -222,10 +222,6 @@ impl<'a> Request<'a> {
         attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
     }
 
-    pub fn is_write_transaction(&self) -> bool {
-        matches!(Operation::from_target(self.target), Ok(Operation::TransactWriteItems))
-    }
-
     fn is_mutation(&self) -> bool {
         Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
     }
@@ -240,7 +236,7 @@ impl<'a> Request<'a> {
     pub fn account_for_authenticated_try(&self, error: ApiError) -> ApiError {
         let can_be_new =
             matches!(error.kind, ErrorKind::UnrecognizedClient | ErrorKind::InvalidSignature | ErrorKind::AccessDenied);
-        if can_be_new && self.is_declared_retry() && self.is_mutation() { error.into_unknown_outcome() } else { error }
+        if can_be_new && self.is_possible_retry() && self.is_mutation() { error.into_unknown_outcome() } else { error }
     }
 
     /// Returns the date of a request whose copy would be recognized by its invocation id.

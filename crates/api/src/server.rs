@@ -2,7 +2,7 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
-use crate::arrival::{HEARTBEAT_INTERVAL, PauseMonitor};
+use crate::arrival::{ArrivalClock, PollClock};
 use crate::authentication::{Authorization, Verifier, check_local_origin};
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -19,9 +19,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::Instant;
-
-/// A gap of this length between two requests may be a pause of the process.
-const PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
 /// The settings of the API. The clones of one value share one memory limit.
 #[derive(Clone, Debug)]
@@ -64,8 +61,8 @@ impl ServerConfig {
     }
 }
 
-/// The API on one thread. Put it in an `Rc`, and spawn a local task with [`Server::serve_connection`] for each
-/// accepted connection.
+/// The API on one thread. Put it in an `Rc`, and spawn a local task with [`Server::record_polls`], and one with
+/// [`Server::serve_connection`] for each accepted connection.
 pub struct Server<B> {
     pub(crate) backend: B,
     pub(crate) config: ServerConfig,
@@ -73,9 +70,7 @@ pub struct Server<B> {
     verifier: Option<RefCell<Verifier>>,
     /// Starts at a random value, so that ids are unique across threads and processes.
     id_counter: Cell<u128>,
-    latest_request_at: Cell<Instant>,
-    resumed_at: Cell<Instant>,
-    pub(crate) pauses: PauseMonitor,
+    pub(crate) poll_clock: PollClock,
     is_shutting_down: Cell<bool>,
     shutdown: Notify,
     pub(crate) large_step: Mutex<()>,
@@ -93,9 +88,7 @@ impl<B: Backend> Server<B> {
             config,
             table_cache: RefCell::default(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
-            latest_request_at: Cell::new(Instant::now()),
-            resumed_at: Cell::new(Instant::now()),
-            pauses: PauseMonitor::default(),
+            poll_clock: PollClock::new(),
             is_shutting_down: Cell::new(false),
             shutdown: Notify::new(),
             large_step: Mutex::new(()),
@@ -131,20 +124,16 @@ impl<B: Backend> Server<B> {
         }
     }
 
-    /// Notes the pauses of this thread indefinitely, so that no write that has waited through one gets a new deadline.
-    pub async fn monitor_pauses(&self) {
-        loop {
-            self.pauses.record_heartbeat(Instant::now());
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-        }
+    /// Records the polls of this thread's event loop indefinitely. They date the requests. It must be a task of its own,
+    /// on a single-threaded runtime whose `max_io_events_per_tick` covers all its sockets.
+    pub async fn record_polls(&self) {
+        self.poll_clock.record_polls().await
     }
 
-    /// Returns whether this thread may have been paused shortly before `now`.
-    pub(crate) fn has_resumed_recently(&self, now: Instant) -> bool {
-        if now > self.latest_request_at.replace(now) + PAUSE_THRESHOLD {
-            self.resumed_at.set(now);
-        }
-        now < self.resumed_at.get() + PAUSE_THRESHOLD
+    /// Starts to date the input of a socket that is already registered with this thread's runtime. None of its unread
+    /// input arrived before `empty_at`.
+    pub fn create_arrival_clock(&self, empty_at: Instant) -> ArrivalClock<'_> {
+        ArrivalClock::new(&self.poll_clock, empty_at)
     }
 
     pub(crate) fn generate_unique_id(&self) -> u128 {

@@ -55,16 +55,18 @@ fn encode_list_tables(id: &str, secret: &str, time: SystemTime) -> String {
 
 #[test]
 fn test_known_key_is_recognized_only_in_a_whole_and_recent_head() {
-    let (fixture, _file, _) = start_server();
-    let request = encode_list_tables("KEY", "secret", SystemTime::now());
-    for (input, is_expected) in [
-        (&request[..request.len() - 3], true),
-        (&request[..request.len() - 5], false),
-        (&encode_list_tables("OTHER", "secret", SystemTime::now()), false),
-        (&encode_list_tables("KEY", "secret", SystemTime::UNIX_EPOCH), false),
-    ] {
-        assert_eq!(fixture.0.has_known_key(input.into()), is_expected, "input={input:?}");
-    }
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let request = encode_list_tables("KEY", "secret", SystemTime::now());
+        for (input, is_expected) in [
+            (&request[..request.len() - 3], true),
+            (&request[..request.len() - 5], false),
+            (&encode_list_tables("OTHER", "secret", SystemTime::now()), false),
+            (&encode_list_tables("KEY", "secret", SystemTime::UNIX_EPOCH), false),
+        ] {
+            assert_eq!(fixture.0.has_known_key(input.into()), is_expected, "input={input:?}");
+        }
+    });
 }
 
 #[test]
@@ -321,7 +323,6 @@ fn test_connection_closes_after_a_failed_authentication() {
 
 /// Without a number, the retry is byte for byte a first attempt with a revoked key, which must learn that it is revoked.
 #[test]
-#[should_panic(expected = "known issue 4")]
 fn test_unnumbered_retry_of_an_applied_call_is_not_refused_for_its_revoked_key() {
     run_test(async {
         let (fixture, file, store) = start_server();
@@ -332,6 +333,12 @@ fn test_unnumbered_retry_of_an_applied_call_is_not_refused_for_its_revoked_key()
         assert_eq!(fixture.send_request(&request).await.status, 200);
         write_credentials(&file, "OTHER", "secret");
         store.reload_file().unwrap();
-        assert_eq!(fixture.send_request(&request).await.status, 500, "known issue 4");
+        let read = request.replace("CreateTable", "DescribeTable");
+        let first_attempt = request.replace("X-Amz-Date", "amz-sdk-request: attempt=1\r\nX-Amz-Date");
+        let refusal = fixture.send_request(&first_attempt).await;
+        refusal.assert_error("UnrecognizedClientException", "");
+        let cause = refusal.body["message"].as_str().unwrap();
+        fixture.send_request(&request).await.assert_error("InternalServerError", cause);
+        fixture.send_request(&read).await.assert_error("UnrecognizedClientException", cause);
     });
 }

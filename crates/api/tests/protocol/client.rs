@@ -1,10 +1,11 @@
 //! An HTTP client for in-memory connections, and the set-up that tests share. Time is virtual.
 
 use crate::backend::MemoryBackend;
-use coppicedb_api::{Server, ServerConfig};
+use coppicedb_api::{DatedStream, Server, ServerConfig};
 use serde_json::{Value, json};
 use std::{collections::BTreeMap, ops::Deref, rc::Rc};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, DuplexStream};
+use tokio::time::Instant;
 
 pub const TABLE: &str = "inventory";
 
@@ -112,7 +113,10 @@ impl Deref for Fixture {
 
 impl Fixture {
     pub fn new(config: ServerConfig) -> Self {
-        Self(Rc::new(Server::new(MemoryBackend::default(), config)))
+        let server = Rc::new(Server::new(MemoryBackend::default(), config));
+        let task_server = Rc::clone(&server);
+        tokio::task::spawn_local(async move { task_server.record_polls().await });
+        Self(server)
     }
 
     /// Starts a server with the table [`TABLE`] and no recorded request.
@@ -124,10 +128,15 @@ impl Fixture {
     }
 
     pub fn open_connection(&self) -> Connection {
+        self.accept_connection(Instant::now())
+    }
+
+    pub fn accept_connection(&self, established_at: Instant) -> Connection {
         let server = self.0.clone();
         let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
         tokio::task::spawn_local(async move {
-            server.serve_connection(server_stream, || Some(Default::default())).await;
+            let clock = server.create_arrival_clock(established_at);
+            server.serve_connection(DatedStream::new(server_stream, clock, |_| false)).await;
         });
         Connection(BufReader::new(client_stream))
     }

@@ -2,7 +2,7 @@
 
 use crate::backend::MemoryBackend;
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, format_sdk_headers, run_test};
-use coppicedb_api::{Server, ServerConfig};
+use coppicedb_api::{DatedStream, Server, ServerConfig};
 use coppicedb_protocol::ClientRequest;
 use serde_json::json;
 use std::io::Write;
@@ -170,7 +170,11 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
             assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms));
         }
         let responses = futures_util::future::join_all((0..15).map(|_| fixture.call_table("Scan", json!({})))).await;
-        let refusal = responses.iter().find(|response| response.status != 200).expect("the last pages wait too long");
+        // A page that gets its reservation in the last millisecond of its wait fails at its deadline instead.
+        let refusal = responses
+            .iter()
+            .find(|response| response.status != 200 && !response.body.to_string().contains("deadline"))
+            .expect("the last pages wait too long");
         refusal.assert_error("ThrottlingException", "multi-item reads");
     });
 }
@@ -232,7 +236,8 @@ fn test_request_of_a_disconnected_client_is_not_submitted() {
                 }
                 Server::new(MemoryBackend::default(), ServerConfig::new(None))
             };
-            server.serve_connection(stream, || Some(Default::default())).await;
+            let clock = server.create_arrival_clock(Instant::now());
+            server.serve_connection(DatedStream::new(stream, clock, |_| false)).await;
             assert_eq!(*server.get_backend().requests.borrow(), [], "is_paused={is_paused}");
         });
     }

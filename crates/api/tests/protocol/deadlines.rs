@@ -1,12 +1,11 @@
 //! When the deadline of a request starts and ends, and the withdrawal of a write.
 
 use crate::client::{Connection, Fixture, TABLE, build_key, encode_request, format_sdk_headers, run_test};
-use coppicedb_api::IdleTimes;
 use coppicedb_protocol::{AMBIGUOUS_CALL_REASON, ClientError, ClientRequest, REQUEST_TIMEOUT};
 use serde_json::json;
-use std::{cell::Cell, rc::Rc, time::Duration};
-use tokio::io::{AsyncWriteExt, BufReader};
-use tokio::time::{Instant, sleep};
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, advance, sleep};
 
 fn encode_put() -> Vec<u8> {
     encode_request("PutItem", "", json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string())
@@ -16,11 +15,9 @@ fn encode_get() -> Vec<u8> {
     encode_request("GetItem", "", json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string())
 }
 
-fn open_connection(fixture: &Fixture, idle_times: Option<IdleTimes>) -> Connection {
-    let server = fixture.0.clone();
-    let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
-    tokio::task::spawn_local(async move { drop(server.serve_connection(server_stream, || idle_times).await) });
-    Connection(BufReader::new(client_stream))
+fn encode_transaction() -> Vec<u8> {
+    let body = json!({ "TransactItems": [{ "Put": { "TableName": TABLE, "Item": build_key("a", 1) } }] });
+    encode_request("TransactWriteItems", "", body.to_string())
 }
 
 async fn read_statuses<const N: usize>(connection: &mut Connection) -> [u16; N] {
@@ -52,13 +49,15 @@ fn test_pipelined_write_is_not_dated_by_the_input_that_follows_it() {
 }
 
 #[test]
-fn test_first_write_that_is_followed_is_as_old_as_its_connection() {
+fn test_writes_that_waited_in_the_accept_queue_are_as_old_as_their_connection() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let idle_times = IdleTimes { since_receive: Duration::ZERO, since_send: Duration::from_secs(7) };
-        let mut connection = open_connection(&fixture, Some(idle_times));
+        let mut connection = fixture.accept_connection(Instant::now() - Duration::from_secs(7));
         connection.send_bytes(encode_put().repeat(2)).await;
-        assert_eq!(read_statuses(&mut connection).await, [400, 200]);
+        assert_eq!(read_statuses(&mut connection).await, [400, 400]);
+        sleep(Duration::from_millis(5)).await;
+        connection.send_bytes(encode_put()).await;
+        assert_eq!(read_statuses(&mut connection).await, [200]);
     });
 }
 
@@ -66,52 +65,13 @@ fn test_first_write_that_is_followed_is_as_old_as_its_connection() {
 fn test_discarded_input_gives_no_new_deadline_to_a_write_that_waited_through_a_pause() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let server = fixture.0.clone();
-        tokio::task::spawn_local(async move { server.monitor_pauses().await });
-        sleep(Duration::from_secs(8)).await;
         for (pause_seconds, expected_status) in [(0, 200), (8, 400), (0, 200), (2, 200), (2, 200), (2, 200)] {
-            tokio::time::advance(Duration::from_secs(pause_seconds)).await;
-            let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
+            let mut connection = fixture.open_connection();
+            sleep(Duration::from_secs(8)).await;
             connection.send_bytes([encode_put(), b"\r\n".to_vec()].concat()).await;
+            advance(Duration::from_secs(pause_seconds)).await;
+            connection.send_bytes("\r\n").await;
             assert_eq!(read_statuses(&mut connection).await, [expected_status]);
-            sleep(Duration::from_millis(100)).await;
-        }
-    });
-}
-
-#[test]
-fn test_upload_that_waited_for_its_first_read_gets_no_new_deadline() {
-    run_test(async {
-        let fixture = Fixture::start_with_table().await;
-        for (idle_seconds, is_busy, expected_status) in
-            [(8, false, 400), (8, true, 400), (2, false, 200), (0, true, 200)]
-        {
-            let server = fixture.0.clone();
-            // The rest of the request resets the kernel's idle time.
-            let since_receive = Rc::new(Cell::new(Duration::ZERO));
-            let get_idle_times = {
-                let since_receive = Rc::clone(&since_receive);
-                move || Some(IdleTimes { since_receive: since_receive.get(), ..IdleTimes::default() })
-            };
-            let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
-            tokio::task::spawn_local(async move { drop(server.serve_connection(server_stream, get_idle_times).await) });
-            let mut connection = Connection(BufReader::new(client_stream));
-            if is_busy {
-                connection.send_bytes(encode_get()).await;
-                assert_eq!(read_statuses(&mut connection).await, [200]);
-            }
-            since_receive.set(Duration::from_secs(idle_seconds));
-            let mut request = encode_put();
-            let last_bytes = request.split_off(request.len() - 10);
-            connection.send_bytes(request).await;
-            sleep(Duration::from_millis(100)).await;
-            since_receive.set(Duration::ZERO);
-            connection.send_bytes(last_bytes).await;
-            assert_eq!(
-                read_statuses(&mut connection).await,
-                [expected_status],
-                "idle_seconds={idle_seconds} is_busy={is_busy}"
-            );
         }
     });
 }
@@ -120,54 +80,52 @@ fn test_upload_that_waited_for_its_first_read_gets_no_new_deadline() {
 fn test_pause_counts_towards_the_deadline_of_an_upload_but_a_slow_client_does_not() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let server = fixture.0.clone();
-        tokio::task::spawn_local(async move { server.monitor_pauses().await });
-        sleep(Duration::from_secs(8)).await;
-        // The seconds of a pause before the first bytes, of one after them, and of the client's delay.
-        for (seconds, expected_status) in [([8, 0, 0], 400), ([0, 8, 0], 400), ([0, 0, 8], 200), ([0, 2, 6], 200)] {
-            let [first_pause, second_pause, client_delay] = seconds.map(Duration::from_secs);
+        // The seconds of a pause in which the first bytes arrive, of the client's delay, and of a pause with the last bytes.
+        let cases = [([8, 0, 0], 400), ([0, 0, 8], 400), ([3, 0, 3], 400), ([0, 8, 0], 200), ([2, 6, 2], 200)];
+        for (is_new_connection, (seconds, expected_status)) in
+            [true, false].into_iter().flat_map(|flag| cases.map(|case| (flag, case)))
+        {
+            let [first_pause, client_delay, second_pause] = seconds.map(Duration::from_secs);
+            let mut connection = fixture.open_connection();
+            if !is_new_connection {
+                connection.send_bytes(encode_get()).await;
+                assert_eq!(read_statuses(&mut connection).await, [200]);
+            }
             let mut request = encode_put();
             let last_bytes = request.split_off(request.len() - 10);
-            tokio::time::advance(first_pause).await;
-            let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
             connection.send_bytes(request).await;
-            sleep(Duration::from_millis(100)).await;
-            tokio::time::advance(second_pause).await;
+            advance(first_pause).await;
             sleep(client_delay + Duration::from_millis(100)).await;
             connection.send_bytes(last_bytes).await;
-            assert_eq!(read_statuses(&mut connection).await, [expected_status], "seconds={seconds:?}");
-            sleep(Duration::from_millis(100)).await;
+            advance(second_pause).await;
+            let statuses = read_statuses(&mut connection).await;
+            assert_eq!(statuses, [expected_status], "seconds={seconds:?} is_new_connection={is_new_connection}");
         }
     });
 }
 
 #[test]
-fn test_transaction_is_dated_by_the_kernel_also_on_a_busy_connection() {
+fn test_upload_with_waits_shorter_than_the_poll_interval_can_outlast_the_request_timeout() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let server = fixture.0.clone();
-        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
-        let since_receive = std::rc::Rc::new(std::cell::Cell::new(Duration::ZERO));
-        let reported_time = since_receive.clone();
-        let get_idle_times = move || Some(IdleTimes { since_receive: reported_time.get(), ..IdleTimes::default() });
-        tokio::task::spawn_local(async move { drop(server.serve_connection(server_stream, get_idle_times).await) });
-        let mut connection = Connection(BufReader::new(client_stream));
-        let body = json!({ "TransactItems": [{ "Put": { "TableName": TABLE, "Item": build_key("a", 1) } }] });
-        for expected_status in [200, 400] {
-            connection.send_bytes(encode_request("TransactWriteItems", "", body.to_string())).await;
-            assert_eq!(read_statuses(&mut connection).await, [expected_status]);
-            since_receive.set(2 * REQUEST_TIMEOUT);
+        let mut connection = fixture.open_connection();
+        let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string() + &" ".repeat(10_000);
+        for byte in encode_request("PutItem", "", body) {
+            connection.send_bytes([byte]).await;
+            sleep(Duration::from_millis(1)).await;
         }
+        assert_eq!(read_statuses(&mut connection).await, [200]);
     });
 }
 
 #[test]
-fn test_write_of_unknown_age_is_refused_and_its_retry_applies() {
+fn test_transaction_that_waited_through_a_pause_is_refused_also_on_a_busy_connection() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let mut connection = open_connection(&fixture, None);
-        for expected_status in [400, 200] {
-            connection.send_bytes(encode_put()).await;
+        let mut connection = fixture.open_connection();
+        for (pause, expected_status) in [(Duration::ZERO, 200), (2 * REQUEST_TIMEOUT, 400)] {
+            connection.send_bytes(encode_transaction()).await;
+            advance(pause).await;
             assert_eq!(read_statuses(&mut connection).await, [expected_status]);
         }
     });
@@ -231,17 +189,18 @@ fn test_write_that_applies_after_a_half_close_is_acknowledged() {
     });
 }
 
+/// A delayed write looks like a new one, so only its condition can exclude it.
 #[test]
-#[should_panic(expected = "known issue 3")]
-fn test_write_that_a_proxy_delays_does_not_apply_after_a_read_missed_it() {
+fn test_write_that_a_proxy_delays_is_excluded_by_its_condition() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         let mut proxy_connection = fixture.open_connection();
+        let put = json!({ "TableName": TABLE, "Item": build_key("a", 1), "ConditionExpression": "attribute_not_exists(revision)" });
         sleep(2 * REQUEST_TIMEOUT).await;
-        let first_item = fixture.get_item(build_key("a", 1)).await;
-        proxy_connection.send_bytes(encode_put()).await;
-        proxy_connection.read_response().await.unwrap();
-        assert_eq!(fixture.get_item(build_key("a", 1)).await, first_item, "known issue 3: the write applied late");
+        let expected_item = fixture.put_item(build_key("a", 1), json!({ "revision": { "N": "1" } })).await;
+        proxy_connection.send_bytes(encode_request("PutItem", "", put.to_string())).await;
+        proxy_connection.read_response().await.unwrap().assert_error("ConditionalCheckFailedException", "");
+        assert_eq!(fixture.get_item(build_key("a", 1)).await, expected_item);
     });
 }
 
@@ -306,8 +265,7 @@ fn test_unknown_outcome_is_not_reported_while_the_original_of_a_copy_can_apply()
             let fixture = Fixture::start_with_table().await;
             fixture.set_interceptor(|_, _| Some(ClientError::Unknown(AMBIGUOUS_CALL_REASON.into())));
             // The request is dated 2 s before it is read, which must not shorten the delay.
-            let idle_times = IdleTimes { since_receive: Duration::from_secs(2), ..IdleTimes::default() };
-            let mut connection = open_connection(&fixture, Some(idle_times));
+            let mut connection = fixture.accept_connection(Instant::now() - Duration::from_secs(2));
             let started_at = Instant::now();
             connection.send_bytes(encode_request(operation, &format_sdk_headers("id", 1), input.to_string())).await;
             assert_eq!(
@@ -339,7 +297,7 @@ async fn measure_unknown_outcome(headers: &str, is_half_closed: bool) -> Duratio
     let fixture = Fixture::start_with_table().await;
     fixture.set_interceptor(|_, _| Some(ClientError::Unknown("overload".into())));
     let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
-    let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
+    let mut connection = fixture.open_connection();
     let started_at = Instant::now();
     connection.send_bytes(encode_request("PutItem", headers, body)).await;
     if is_half_closed {
@@ -358,13 +316,25 @@ fn test_retry_that_is_not_submitted_frees_its_connection_at_once() {
     }
 }
 
+/// The copy's 500 comes at once, so a conclusive read must wait.
 #[test]
-#[should_panic(expected = "known issue 267")]
-fn test_possible_copy_that_is_shed_gets_its_unknown_outcome_after_the_lifetime_of_its_original() {
-    run_test(async {
-        let headers = format_sdk_headers("id", 1) + "User-Agent: aws-sdk-cpp/1.11.500\r\n";
-        assert!(measure_unknown_outcome(&headers, false).await >= ORIGINAL_LIFETIME, "known issue 267");
-    });
+fn test_original_of_a_shed_copy_does_not_apply_after_its_lifetime() {
+    for (latency_ms, expected_item_count) in [(4_900, 1), (6_100, 0)] {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            let headers = format_sdk_headers("id", 1) + "User-Agent: aws-sdk-cpp/1.11.500\r\n";
+            fixture.latency.set(Duration::from_millis(latency_ms));
+            let mut connection = fixture.open_connection();
+            let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
+            connection.send_bytes(encode_request("PutItem", &headers, body)).await;
+            assert_eq!(measure_unknown_outcome(&headers, false).await, Duration::ZERO);
+            assert!(fixture.items.borrow().is_empty());
+            for _ in 0..2 {
+                sleep(ORIGINAL_LIFETIME).await;
+                assert_eq!(fixture.items.borrow().len(), expected_item_count, "latency_ms={latency_ms}");
+            }
+        });
+    }
 }
 
 #[test]
@@ -383,21 +353,44 @@ fn test_copy_of_an_executed_plain_write_gets_its_unknown_outcome_at_once() {
 fn test_transaction_states_the_time_since_its_first_bytes_whatever_delayed_the_others() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
-        let server = fixture.0.clone();
-        tokio::task::spawn_local(async move { server.monitor_pauses().await });
-        sleep(Duration::from_secs(1)).await;
-        let mut connection = open_connection(&fixture, Some(IdleTimes::default()));
-        let body = json!({ "TransactItems": [{ "Put": { "TableName": TABLE, "Item": build_key("a", 1) } }] });
-        for pause in [700, 0].map(Duration::from_millis) {
-            let mut request = encode_request("TransactWriteItems", "", body.to_string());
+        let mut connection = fixture.open_connection();
+        for client_delay in [700, 0].map(Duration::from_millis) {
+            sleep(Duration::from_secs(1)).await;
+            let mut request = encode_transaction();
             let last_bytes = request.split_off(request.len() - 10);
             connection.send_bytes(request).await;
-            sleep(Duration::from_millis(5)).await;
-            tokio::time::advance(pause).await;
+            sleep(client_delay).await;
             connection.send_bytes(last_bytes).await;
             assert_eq!(read_statuses(&mut connection).await, [200]);
             let Some(ClientRequest::Transaction(transaction)) = fixture.requests.take().pop() else { panic!() };
-            assert_eq!(transaction.upload_duration, pause + Duration::from_millis(5));
+            let expected_range = client_delay..=client_delay + Duration::from_millis(5);
+            assert!(expected_range.contains(&transaction.upload_duration), "transaction={transaction:?}");
         }
     });
+}
+
+#[test]
+fn test_age_of_a_transaction_includes_a_short_pause_before_or_after_its_first_read() {
+    for is_start_read in [false, true] {
+        run_test(async {
+            let fixture = Fixture::start_with_table().await;
+            let mut connection = fixture.open_connection();
+            sleep(Duration::from_secs(1)).await;
+            let (sent_at, mut request) = (Instant::now(), encode_transaction());
+            let last_bytes = request.split_off(request.len() - 10);
+            connection.send_bytes(request).await;
+            if is_start_read {
+                sleep(Duration::from_millis(5)).await;
+            }
+            connection.send_bytes(last_bytes).await;
+            // The response comes at the deadline, from which the coordinator computes the age.
+            fixture.latency.set(2 * REQUEST_TIMEOUT);
+            advance(Duration::from_millis(700)).await;
+            connection.read_response().await.unwrap();
+            let Some(ClientRequest::Transaction(transaction)) = fixture.requests.take().pop() else { panic!() };
+            let first_byte_at = Instant::now() - REQUEST_TIMEOUT - transaction.upload_duration;
+            let expected_range = sent_at - Duration::from_millis(5)..=sent_at;
+            assert!(expected_range.contains(&first_byte_at), "is_start_read={is_start_read}");
+        });
+    }
 }

@@ -4,23 +4,26 @@ use super::backend::NodeBackend;
 use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::shared::SharedState;
+use super::tls_records::RecordSocket;
 use super::unauthenticated::{
     BufferTickets, MAX_CONNECTION_BYTES, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
     serve_until_eviction,
 };
 use crate::process::get_open_file_limit;
-use coppicedb_api::{IdleTimes, Server, ServerConfig};
-use coppicedb_protocol::NodeId;
-use std::os::fd::{AsFd, AsRawFd, RawFd};
+use coppicedb_api::{DatedStream, Server, ServerConfig};
+use coppicedb_protocol::{NodeId, REQUEST_TIMEOUT};
+use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, atomic::Ordering};
 use std::{io, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_local};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 
 const MAX_CONNECTION_COUNT: u64 = 65_536;
+/// Requests are dated by polls of the event loop, so one poll must report every ready socket, of clients and of peers.
+pub const MAX_POLL_EVENT_COUNT: usize = 2 * MAX_CONNECTION_COUNT as usize;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The head of an SDK's request fits.
 const MAX_PEEK_BYTES: usize = 4 << 10;
@@ -29,9 +32,23 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 enum ClientStream {
     /// It is not yet registered with a runtime, and needs a ticket of these connections before it is read.
     Accepted(std::net::TcpStream, Arc<BufferTickets>),
-    /// Another thread has released it.
-    Plain(TcpStream),
-    Tls(Box<TlsStream<TcpStream>>),
+    /// Another thread has released it. None of its unread input arrived before this time.
+    Plain(TcpStream, Instant),
+    Tls(Box<TlsStream<RecordSocket>>, Instant),
+}
+
+impl From<DatedStream<'_, TcpStream>> for ClientStream {
+    fn from(stream: DatedStream<'_, TcpStream>) -> Self {
+        let (socket, empty_at) = stream.into_parts();
+        Self::Plain(socket, empty_at)
+    }
+}
+
+impl From<DatedStream<'_, Box<TlsStream<RecordSocket>>>> for ClientStream {
+    fn from(stream: DatedStream<'_, Box<TlsStream<RecordSocket>>>) -> Self {
+        let (stream, empty_at) = stream.into_parts();
+        Self::Tls(stream, empty_at)
+    }
 }
 
 /// A connection on its way to a thread.
@@ -69,7 +86,7 @@ impl ApiThread {
         let task_server = Rc::clone(&server);
         spawn_local(async move { task_server.get_backend().exchange_batches().await });
         let task_server = Rc::clone(&server);
-        spawn_local(async move { task_server.monitor_pauses().await });
+        spawn_local(async move { task_server.record_polls().await });
         let mut background_tasks = JoinSet::new();
         if is_last_thread {
             let server = Rc::clone(&server);
@@ -118,15 +135,19 @@ async fn serve_stream(
     stream: ClientStream,
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<Option<ClientStream>> {
-    let track_idle_times = |descriptor| move || read_idle_times(descriptor);
+    let date_plain_stream = |socket, clock| DatedStream::new(socket, clock, |_| false);
+    let date_tls_stream = |stream: Box<TlsStream<RecordSocket>>, clock| {
+        DatedStream::new(stream, clock, |stream| stream.get_ref().0.has_partial_record())
+    };
     // The futures are boxed, so that a connection's task holds only one of them.
     Ok(match stream {
         ClientStream::Accepted(socket, buffered_connections) => {
             socket.set_nodelay(true)?;
-            let get_idle_times = track_idle_times(socket.as_raw_fd());
             let socket = TcpStream::from_std(socket)?;
+            let mut clock = server.create_arrival_clock(read_establishment_time(&socket));
             let wait_for_input = async {
-                tokio::time::timeout(server.get_config().transfer_timeout, socket.peek(&mut [0])).await??;
+                let timeout = server.get_config().transfer_timeout;
+                tokio::time::timeout(timeout, clock.wait_for_input(socket.peek(&mut [0]))).await??;
                 let has_known_key = tls_acceptor.is_none() && server.has_known_key(peek_input(&socket).await?);
                 buffered_connections.acquire_ticket(socket.peer_addr()?.ip(), has_known_key).await;
                 io::Result::Ok(())
@@ -137,18 +158,21 @@ async fn serve_stream(
                 () = server.wait_for_shutdown() => return Ok(None),
             }
             let Some(acceptor) = tls_acceptor else {
-                return Ok(Box::pin(server.serve_connection(socket, get_idle_times)).await.map(ClientStream::Plain));
+                return Ok(Box::pin(server.serve_connection(date_plain_stream(socket, clock))).await.map(Into::into));
             };
-            let stream = Box::pin(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await??;
-            Box::pin(server.serve_connection(Box::new(stream), get_idle_times)).await.map(ClientStream::Tls)
+            let handshake = clock.wait_for_input(Box::pin(acceptor.accept(RecordSocket::new(socket))));
+            let stream = Box::new(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??);
+            Box::pin(server.serve_connection(date_tls_stream(stream, clock))).await.map(Into::into)
         }
-        ClientStream::Plain(mut socket) => {
-            let get_idle_times = track_idle_times(adopt_socket(&mut socket)?);
-            Box::pin(server.resume_connection(socket, get_idle_times)).await.map(ClientStream::Plain)
+        ClientStream::Plain(mut socket, empty_at) => {
+            adopt_socket(&mut socket)?;
+            let stream = date_plain_stream(socket, server.create_arrival_clock(empty_at));
+            Box::pin(server.resume_connection(stream)).await.map(Into::into)
         }
-        ClientStream::Tls(mut stream) => {
-            let get_idle_times = track_idle_times(adopt_socket(stream.get_mut().0)?);
-            Box::pin(server.resume_connection(stream, get_idle_times)).await.map(ClientStream::Tls)
+        ClientStream::Tls(mut stream, empty_at) => {
+            adopt_socket(&mut stream.get_mut().0.socket)?;
+            let stream = date_tls_stream(stream, server.create_arrival_clock(empty_at));
+            Box::pin(server.resume_connection(stream)).await.map(Into::into)
         }
     })
 }
@@ -161,14 +185,16 @@ async fn peek_input(socket: &TcpStream) -> io::Result<Vec<u8>> {
     Ok(input)
 }
 
-/// Registers `socket` with this thread's runtime instead of another's, and returns its new descriptor.
-fn adopt_socket(socket: &mut TcpStream) -> io::Result<RawFd> {
+/// Registers `socket` with this thread's runtime instead of another's.
+fn adopt_socket(socket: &mut TcpStream) -> io::Result<()> {
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
-    Ok(socket.as_raw_fd())
+    Ok(())
 }
 
-/// Returns the idle times of a TCP socket, or `None` if the kernel does not report them.
-fn read_idle_times(socket: RawFd) -> Option<IdleTimes> {
+/// Returns when the kernel established `socket`, on which nothing has been sent, to within a tick of at most 10 ms. That
+/// covers its wait in the accept queue. If the kernel does not report it, a write that has already arrived is refused.
+fn read_establishment_time(socket: &TcpStream) -> Instant {
+    let (now, socket) = (Instant::now(), socket.as_raw_fd());
     let mut size_bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, so zeros are valid, and the kernel writes at most `size_bytes` into it.
     let (status, information) = unsafe {
@@ -176,10 +202,7 @@ fn read_idle_times(socket: RawFd) -> Option<IdleTimes> {
         let pointer = (&raw mut information).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size_bytes), information)
     };
-    (status == 0).then(|| IdleTimes {
-        since_receive: Duration::from_millis(information.tcpi_last_data_recv.into()),
-        since_send: Duration::from_millis(information.tcpi_last_data_sent.into()),
-    })
+    now - if status == 0 { Duration::from_millis(information.tcpi_last_data_sent.into()) } else { REQUEST_TIMEOUT }
 }
 
 /// Hands accepted connections to the API threads.

@@ -30,6 +30,7 @@ mod shard_directories;
 mod shard_thread;
 mod shared;
 mod storage_threads;
+mod tls_records;
 mod unauthenticated;
 mod waits;
 
@@ -274,7 +275,11 @@ fn create_runtime() -> io::Result<LocalRuntime> {
         lower_thread_priority();
         leave_reserved_cpu();
     };
-    Builder::new_current_thread().on_thread_start(prepare_thread).enable_all().build_local(Default::default())
+    Builder::new_current_thread()
+        .on_thread_start(prepare_thread)
+        .max_io_events_per_tick(api_thread::MAX_POLL_EVENT_COUNT)
+        .enable_all()
+        .build_local(Default::default())
 }
 
 fn describe_bind_error(flag: &str, address: SocketAddr) -> String {

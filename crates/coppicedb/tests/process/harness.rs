@@ -41,8 +41,12 @@ pub fn find_metric(text: &str, name: &str) -> f64 {
 pub struct Process(Child);
 
 impl Process {
-    pub fn signal_and_wait(&mut self, signal: Signal) -> ExitStatus {
+    pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub fn signal_and_wait(&mut self, signal: Signal) -> ExitStatus {
+        self.send_signal(signal);
         self.0.wait().unwrap()
     }
 }

@@ -3,6 +3,7 @@
 mod backup;
 mod bank;
 mod calls;
+mod canceled_tokens;
 mod client;
 mod commands;
 mod connections;
