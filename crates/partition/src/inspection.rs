@@ -1,9 +1,11 @@
 //! Reports on a data group, for the controller and for operators.
 
+use crate::group::Group;
+use crate::intents::Intents;
 use crate::layout::RecordKind;
-use crate::leader::PartitionLeader;
-use crate::tree::LeafRecord;
-use coppicedb_model::{KeyRange, TableId};
+use crate::migration::Migrations;
+use crate::tree::{LeafRecord, Tree};
+use coppicedb_model::TableId;
 use coppicedb_protocol::{
     AttemptId, GroupLoad, GroupResponse, Inspection, InspectionRequest, LeaderContext, MonotonicTime, PartitionKind,
     PartitionView, get_encoded_bytes,
@@ -33,92 +35,78 @@ fn build_forwarder_view(record: LeafRecord) -> PartitionView {
     }
 }
 
-impl PartitionLeader {
-    /// Returns the summary that the node reports to the controller.
-    pub fn get_load(&self, now: MonotonicTime) -> GroupLoad {
-        let mut load = GroupLoad {
-            leaf_count: self.tree.leaves.len() as u32,
-            migration_count: self.migrations.list_ranges().count() as u32,
-            in_doubt_transaction_count: self.find_in_doubt_attempts(now).len() as u32,
-            drop_version: self.drop_progress.finished_version,
-            ..GroupLoad::default()
-        };
-        for (range, leaf) in self.tree.leaves.iter() {
-            load.write_rate += leaf.traffic.get_write_rate();
-            load.read_rate += leaf.traffic.get_read_rate();
-            if self.migrations.overlaps(range) {
-                load.outgoing_load += leaf.traffic.get_load();
-            } else {
-                load.max_leaf_load = load.max_leaf_load.max(leaf.traffic.get_load());
-            }
-            load.size_bytes += leaf.get_size_bytes();
+/// Returns the part of a [`GroupLoad`] that describes leaves and migrations.
+pub(crate) fn measure_leaves(tree: &Tree, migrations: &Migrations) -> GroupLoad {
+    let mut load = GroupLoad {
+        leaf_count: tree.leaves.len() as u32,
+        migration_count: migrations.list_ranges().count() as u32,
+        ..GroupLoad::default()
+    };
+    for (range, leaf) in tree.leaves.iter() {
+        load.write_rate += leaf.traffic.get_write_rate();
+        load.read_rate += leaf.traffic.get_read_rate();
+        if migrations.overlaps(range) {
+            load.outgoing_load += leaf.traffic.get_load();
+        } else {
+            load.max_leaf_load = load.max_leaf_load.max(leaf.traffic.get_load());
         }
-        load
+        load.size_bytes += leaf.get_size_bytes();
     }
+    load
+}
 
-    /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.
-    pub fn list_owned_ranges(&self) -> Vec<KeyRange> {
-        self.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
+/// Returns the age in milliseconds of each attempt that is in doubt.
+pub(crate) fn find_in_doubt_attempts(intents: &Intents, now: MonotonicTime) -> BTreeMap<AttemptId, u64> {
+    let overdue = intents.iterate_ages(now).filter(|(_, age)| *age > IN_DOUBT_AGE);
+    overdue.map(|(attempt, age)| (attempt, age.as_millis() as u64)).collect()
+}
+
+pub(crate) fn inspect_group(
+    context: &mut LeaderContext<'_>,
+    group: &mut Group,
+    request: &InspectionRequest,
+) -> GroupResponse {
+    // An outdated map can name a table that this group has purged.
+    if context.map.drop_version >= group.state.get_drop_version() {
+        group.tree.create_roots(context);
     }
-
-    /// Returns the age of the oldest unresolved intent, including the time before elections and migrations.
-    pub fn measure_oldest_intent_age(&self, now: MonotonicTime) -> Duration {
-        self.intents.iterate_ages(now).map(|(_, age)| age).max().unwrap_or_default()
+    let map = context.map;
+    let is_selected = |record: &LeafRecord| {
+        let table_id = TableId::from_key(&record.shape.range.start);
+        request.table_id.is_none_or(|selected| selected == table_id) && !map.is_table_dropped(table_id)
+    };
+    let mut leaves: Vec<_> =
+        group.tree.leaves.iter().map(|entry| entry.1).filter(|leaf| is_selected(&leaf.record)).collect();
+    let mut partitions: Vec<_> = leaves
+        .iter()
+        .map(|leaf| PartitionView {
+            kind: if leaf.record.shape.is_range_leaf { PartitionKind::Range } else { PartitionKind::Hash },
+            size_bytes: leaf.get_size_bytes(),
+            item_count: leaf.record.shape.usage.item_count.max(0) as u64,
+            write_rate: leaf.traffic.get_write_rate(),
+            read_rate: leaf.traffic.get_read_rate(),
+            migrating_to: group.migrations.get_destination(&leaf.record.shape.range.start),
+            ..build_forwarder_view(leaf.record.clone())
+        })
+        .collect();
+    if request.includes_forwarders {
+        let forwarders = RecordKind::Forwarder.load_records(context.store);
+        partitions.extend(forwarders.into_iter().filter(is_selected).map(build_forwarder_view));
     }
-
-    /// Returns the age in milliseconds of each attempt that is in doubt.
-    fn find_in_doubt_attempts(&self, now: MonotonicTime) -> BTreeMap<AttemptId, u64> {
-        let overdue = self.intents.iterate_ages(now).filter(|(_, age)| *age > IN_DOUBT_AGE);
-        overdue.map(|(attempt, age)| (attempt, age.as_millis() as u64)).collect()
-    }
-
-    pub(crate) fn inspect_group(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        request: &InspectionRequest,
-    ) -> GroupResponse {
-        // An outdated map can name a table that this group has purged.
-        if context.map.drop_version >= self.state.get_drop_version() {
-            self.tree.create_roots(context);
-        }
-        let map = context.map;
-        let is_selected = |record: &LeafRecord| {
-            let table_id = TableId::from_key(&record.shape.range.start);
-            request.table_id.is_none_or(|selected| selected == table_id) && !map.is_table_dropped(table_id)
-        };
-        let mut leaves: Vec<_> =
-            self.tree.leaves.iter().map(|entry| entry.1).filter(|leaf| is_selected(&leaf.record)).collect();
-        let mut partitions: Vec<_> = leaves
-            .iter()
-            .map(|leaf| PartitionView {
-                kind: if leaf.record.shape.is_range_leaf { PartitionKind::Range } else { PartitionKind::Hash },
-                size_bytes: leaf.get_size_bytes(),
-                item_count: leaf.record.shape.usage.item_count.max(0) as u64,
-                write_rate: leaf.traffic.get_write_rate(),
-                read_rate: leaf.traffic.get_read_rate(),
-                migrating_to: self.migrations.get_destination(&leaf.record.shape.range.start),
-                ..build_forwarder_view(leaf.record.clone())
-            })
-            .collect();
-        if request.includes_forwarders {
-            let forwarders = RecordKind::Forwarder.load_records(context.store);
-            partitions.extend(forwarders.into_iter().filter(is_selected).map(build_forwarder_view));
-        }
-        leaves.retain(|leaf| request.includes_hot_keys && leaf.get_table_id() != TableId::LEDGER);
-        leaves.sort_by(|left, right| right.traffic.get_load().total_cmp(&left.traffic.get_load()));
-        let busiest = leaves.iter().take(MAX_HOT_LEAF_COUNT).map(|leaf| &leaf.traffic);
-        let inspection = Inspection {
-            partitions,
-            hot_keys: crate::shape::find_hot_keys(busiest, MAX_HOT_KEY_COUNT),
-            in_doubt_attempts: self.find_in_doubt_attempts(context.now).into_iter().collect(),
-            intent_count: self.intents.iter().count() as u64,
-        };
-        match get_encoded_bytes(&inspection) {
-            ..=MAX_INSPECTION_BYTES => GroupResponse::Inspection(inspection),
-            size_bytes => GroupResponse::Command(Err(format!(
-                "the inspection of group_id={} has size_bytes={size_bytes}, above {MAX_INSPECTION_BYTES}",
-                self.group_id
-            ))),
-        }
+    leaves.retain(|leaf| request.includes_hot_keys && leaf.get_table_id() != TableId::LEDGER);
+    leaves.sort_by(|left, right| right.traffic.get_load().total_cmp(&left.traffic.get_load()));
+    let busiest = leaves.iter().take(MAX_HOT_LEAF_COUNT).map(|leaf| &leaf.traffic);
+    let inspection = Inspection {
+        partitions,
+        hot_keys: crate::shape::find_hot_keys(busiest, MAX_HOT_KEY_COUNT),
+        in_doubt_attempts: find_in_doubt_attempts(&group.intents, context.now).into_iter().collect(),
+        intent_count: group.intents.iter().count() as u64,
+    };
+    match get_encoded_bytes(&inspection) {
+        ..=MAX_INSPECTION_BYTES => GroupResponse::Inspection(inspection),
+        size_bytes => GroupResponse::Command(Err(format!(
+            "the inspection of group_id={} has size_bytes={size_bytes}, above {MAX_INSPECTION_BYTES}",
+            group.id
+        ))),
     }
 }

@@ -1,20 +1,18 @@
-//! The state of a data group's leader, and its entry points.
+//! The entry points of a data group's leader, and the order in which its components run.
 
-use crate::change_log::ChangeLog;
-use crate::config::PartitionConfig;
-use crate::intents::Intents;
-use crate::migration::Migrations;
-use crate::operations::{Operation, TurnBudget, WritePause};
-use crate::queue::Queues;
-use crate::retention::{RecordIndexSize, RetainedRecords};
-use crate::retried_writes::RetriedWrites;
-use crate::shape::SizeSplitter;
-use crate::state::GroupState;
-use crate::tables::DropProgress;
-use crate::tree::Tree;
-use crate::versions::ChangeTracker;
+use crate::group::Group;
+use crate::inspection::{find_in_doubt_attempts, inspect_group, measure_leaves};
+use crate::migration::{
+    MAX_STEPS_PER_TURN, MigrationDestination, MigrationSource, SuspensionEvent, handle_step_result,
+};
+use crate::operations::{Operation, Scheduler};
+use crate::retention::RecordIndexSize;
+use crate::shape::Reshaper;
+use crate::tables::TableDropper;
+use crate::timer::{BACKGROUND_STEP_INTERVAL, PeriodicTimer};
+use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, GroupCommand, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, LeaderContext, LogIndex,
+    AttemptId, GroupCommand, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult, LeaderContext,
     MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
 };
 use std::time::Duration;
@@ -23,138 +21,136 @@ use std::time::Duration;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The intent clock is logged while an intent is older than this. A ledger intent reaches two cleanup delays by design.
 const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
-/// The pause between two steps of a split key scan or of a migration's copy, in which requests are served.
-pub(crate) const BACKGROUND_STEP_INTERVAL: Duration = Duration::from_millis(1);
-
-/// Fires at the multiples of its interval, so that the timers of a node's groups fire together. A new one is due.
-#[derive(Default)]
-pub(crate) struct PeriodicTimer {
-    due_at: MonotonicTime,
-}
-
-impl PeriodicTimer {
-    /// Returns whether the timer is due. If so, it is next due at the first multiple of `interval` after `now`.
-    pub(crate) fn restart_if_due(&mut self, now: MonotonicTime, interval: Duration) -> bool {
-        if now < self.due_at {
-            return false;
-        }
-        let interval_ns = interval.as_nanos() as u64;
-        self.due_at = MonotonicTime((now.0 / interval_ns + 1) * interval_ns);
-        true
-    }
-}
 
 /// Hosts the partitions of one replica group while this node leads it.
 pub struct PartitionLeader {
-    pub(crate) group_id: GroupId,
-    pub(crate) config: PartitionConfig,
-    pub(crate) state: GroupState,
-    pub(crate) tree: Tree,
-    /// The entry that last changed which keys the group owns. Every answer depends on it.
-    pub(crate) ownership_index: LogIndex,
-    pub(crate) intents: Intents,
-    pub(crate) queues: Queues,
-    pub(crate) request_budget: TurnBudget,
-    /// Separate, so that new requests cannot keep a prepared transaction from committing.
-    pub(crate) commit_budget: TurnBudget,
-    pub(crate) changes: ChangeTracker,
-    pub(crate) records: RetainedRecords,
-    pub(crate) retried_writes: RetriedWrites,
-    pub(crate) size_splitter: SizeSplitter,
-    pub(crate) migrations: Migrations,
-    pub(crate) drop_progress: DropProgress,
-    pub(crate) change_log: ChangeLog,
-    pub(crate) pause: WritePause,
-    pub(crate) heat_timer: PeriodicTimer,
-    pub(crate) merge_timer: PeriodicTimer,
+    group: Group,
+    scheduler: Scheduler,
+    reshaper: Reshaper,
+    table_dropper: TableDropper,
     maintenance_timer: PeriodicTimer,
     /// No tick is due before this time, because a full batch could not be proposed.
     suspended_until: MonotonicTime,
 }
 
 impl PartitionLeader {
-    /// Loads the rest of the state, in the last step of a [`crate::PartitionLoader`].
-    pub(crate) fn load(
-        context: &mut LeaderContext<'_>,
-        group_id: GroupId,
-        config: PartitionConfig,
-        tree: Tree,
-        intents: Intents,
-    ) -> Self {
-        tree.publish_missing_routes(context);
+    pub(crate) fn new(group: Group, now: MonotonicTime) -> Self {
         Self {
-            group_id,
-            state: GroupState::load(context),
-            ownership_index: 0,
-            intents,
-            tree,
-            queues: Queues::default(),
-            request_budget: TurnBudget::default(),
-            commit_budget: TurnBudget::default(),
-            changes: ChangeTracker::new(),
-            records: RetainedRecords::load(context.store, &config, context.now),
-            retried_writes: RetriedWrites::new(config.retry_record_lifetime),
-            size_splitter: SizeSplitter::default(),
-            migrations: Migrations::load(context.store, context.now),
-            drop_progress: DropProgress::default(),
-            change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
-            pause: WritePause::default(),
-            heat_timer: PeriodicTimer::default(),
-            merge_timer: PeriodicTimer::default(),
+            scheduler: Scheduler::new(&group.config),
+            group,
+            reshaper: Reshaper::default(),
+            table_dropper: TableDropper::default(),
             maintenance_timer: PeriodicTimer::default(),
-            suspended_until: context.now,
-            config,
+            suspended_until: now,
         }
+    }
+
+    /// Returns the summary that the node reports to the controller.
+    pub fn get_load(&self, now: MonotonicTime) -> GroupLoad {
+        GroupLoad {
+            in_doubt_transaction_count: find_in_doubt_attempts(&self.group.intents, now).len() as u32,
+            drop_version: self.table_dropper.get_finished_version(),
+            ..measure_leaves(&self.group.tree, &self.group.migrations)
+        }
+    }
+
+    /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.
+    pub fn list_owned_ranges(&self) -> Vec<KeyRange> {
+        self.group.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
+    }
+
+    /// Returns the age of the oldest unresolved intent, including the time before elections and migrations.
+    pub fn measure_oldest_intent_age(&self, now: MonotonicTime) -> Duration {
+        self.group.intents.iterate_ages(now).map(|(_, age)| age).max().unwrap_or_default()
+    }
+
+    /// Starts to load the intents of `attempt` and the locks of `keys` into the processor's cache.
+    pub fn preload_intents(&self, attempt: AttemptId, keys: &[Key]) {
+        self.group.intents.preload_attempt(attempt);
+        keys.iter().for_each(|key| self.group.intents.locks.preload_lock(key));
+    }
+
+    /// Returns when the current suspension ends at the latest. A change of the leader before then would abort the
+    /// migrations that relieve it.
+    pub fn get_suspension_end(&self) -> Option<MonotonicTime> {
+        self.group.migrations.get_suspension_end()
     }
 
     /// Drops the outcome markers of an attempt whose ledger key is committed.
     pub fn release_markers(&mut self, attempt: AttemptId) {
-        self.intents.release_markers(attempt);
+        self.group.intents.release_markers(attempt);
     }
 
     /// Returns the sizes of the indexes of retry records and of tokens.
     pub fn measure_record_indexes(&self) -> [RecordIndexSize; 3] {
-        self.records.measure_indexes()
+        self.group.records.measure_indexes()
     }
 
     /// Limits the memory of those indexes. With `max_bytes_per_record` below about 7, more lookups read the store.
     pub fn limit_record_indexes(&mut self, max_bytes_per_record: f64) {
-        self.records.limit_indexes(max_bytes_per_record);
+        self.group.records.limit_indexes(max_bytes_per_record);
     }
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
-        self.request_recoveries(context);
-        self.intents.pending_updates.remove_old_attempts(context.now);
-        if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.migrations.has_sealed_range() {
-            self.intents.save_epoch_once(context);
-            self.intents.get_clock().save(context.store, context.now);
+        self.scheduler.request_recoveries(context, &mut self.group);
+        self.group.intents.pending_updates.remove_old_attempts(context.now);
+        if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.group.migrations.has_sealed_range() {
+            self.group.intents.save_epoch_once(context);
+            self.group.intents.get_clock().save(context.store, context.now);
         }
         context.counters.relogged_intent_count +=
-            self.intents.trim_log(context.store, context.now, self.config.recovery_delay);
-        self.drop_deleted_tables(context);
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        self.change_log.free_stopped_or_oversized_log(context.store, elapsed_ms, context.map);
-        self.records.expire_records(context, &mut self.state);
+            self.group.intents.trim_log(context.store, context.now, self.group.config.recovery_delay);
+        self.table_dropper.drop_deleted_tables(context, &mut self.group, &mut self.scheduler);
+        let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
+        self.group.change_log.free_stopped_or_oversized_log(context.store, elapsed_ms, context.map);
+        self.group.records.expire_records(context, &mut self.group.state);
+    }
+
+    fn update_suspension(&mut self, context: &mut LeaderContext<'_>) {
+        match MigrationSource::new(&mut self.group).update_suspension(context) {
+            Some(SuspensionEvent::RetryWaiters) => {
+                self.scheduler.retry_waiters_in(context, &mut self.group, &KeyRange::ALL)
+            }
+            Some(SuspensionEvent::RefuseWaiters(overload)) => self.scheduler.refuse_all_waiters(context, overload),
+            None => {}
+        }
+    }
+
+    fn advance_migrations(&mut self, context: &mut LeaderContext<'_>) {
+        self.update_suspension(context);
+        for step_index in 0..MAX_STEPS_PER_TURN {
+            let Some(id) = self.group.migrations.take_due_step(context.now, step_index) else { break };
+            while let Some(sealed_range) = MigrationSource::new(&mut self.group).advance_outgoing(context, id) {
+                self.scheduler.retry_waiters_in(context, &mut self.group, &sealed_range);
+            }
+            if context.store.is_batch_full() {
+                break;
+            }
+        }
+        self.scheduler.retry_throttled_writes(context, &mut self.group);
+        MigrationDestination::new(&mut self.group).check_sources(context);
     }
 
     fn execute_command(&mut self, context: &mut LeaderContext<'_>, command: GroupCommand) -> Result<String, String> {
-        let find_range = |partition_id| match self.tree.find_leaf(partition_id) {
+        let find_range = |partition_id| match self.group.tree.find_leaf(partition_id) {
             Some(leaf) => Ok(leaf.record.shape.range.clone()),
-            None => Err(format!("partition_id={partition_id} is not a leaf of group_id={}", self.group_id)),
+            None => Err(format!("partition_id={partition_id} is not a leaf of group_id={}", self.group.id)),
         };
         match command {
             GroupCommand::Split { partition_id } => {
                 find_range(partition_id)?;
-                self.size_splitter.request_split(partition_id);
+                self.group.size_splitter.request_split(partition_id);
                 Ok(format!("splitting partition_id={partition_id}"))
             }
             GroupCommand::Migrate { partition_id, destination } => {
                 let range = find_range(partition_id)?;
-                self.start_migration(context, range, destination)?;
+                MigrationSource::new(&mut self.group).start_migration(context, range, destination)?;
                 Ok(format!("migrating partition_id={partition_id} to group_id={destination}"))
             }
-            GroupCommand::MoveLoad(plan) => self.move_load(context, &plan),
-            GroupCommand::MoveBytes { destination, size_bytes } => self.move_bytes(context, destination, size_bytes),
+            GroupCommand::MoveLoad(plan) => MigrationSource::new(&mut self.group).move_load(context, &plan),
+            GroupCommand::MoveBytes { destination, size_bytes } => {
+                MigrationSource::new(&mut self.group).move_bytes(context, destination, size_bytes)
+            }
         }
     }
 }
@@ -174,46 +170,55 @@ impl GroupLeader for PartitionLeader {
             }
             GroupRequest::Ping => context.reply_durably(request_id, Ok(GroupResponse::Done)),
             GroupRequest::Inspect(request) => {
-                let response = self.inspect_group(context, &request);
+                let response = inspect_group(context, &mut self.group, &request);
                 context.reply_durably(request_id, Ok(response));
             }
             GroupRequest::FindWrite { call, table_id, returned_paths } => {
-                let elapsed_ms = self.state.get_elapsed_ms(context.now);
+                let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
                 let paths = returned_paths.as_ref();
-                let result = self.records.answer_from_earlier_table(context.store, elapsed_ms, call, table_id, paths);
+                let result =
+                    self.group.records.answer_from_earlier_table(context.store, elapsed_ms, call, table_id, paths);
                 context.reply_durably(request_id, Ok(result.unwrap_or(GroupResponse::Done)));
             }
             GroupRequest::ListRetriedWrites { table_ids, cursor } => {
-                let elapsed_ms = self.state.get_elapsed_ms(context.now);
-                let page = self.retried_writes.list_calls(context.store, elapsed_ms, &table_ids, cursor);
+                let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
+                let page =
+                    self.scheduler.get_retried_writes().list_calls(context.store, elapsed_ms, &table_ids, cursor);
                 context.reply_durably(request_id, Ok(page));
             }
-            GroupRequest::Internal(payload) => self.handle_migration_request(context, request_id, &payload),
+            GroupRequest::Internal(payload) => {
+                MigrationDestination::new(&mut self.group).handle_request(context, request_id, &payload)
+            }
             request => {
-                let operation = Operation::new(request, deadline, context.now, self.intents.locks.get_next_ordinal());
-                self.start_operation(context, request_id, operation);
+                let operation =
+                    Operation::new(request, deadline, context.now, self.group.intents.locks.get_next_ordinal());
+                self.scheduler.start_operation(context, &mut self.group, request_id, operation);
             }
         }
-        self.serve_changed_items(context);
+        self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
     fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult) {
-        self.handle_migration_reply(context, call_id, result);
-        self.serve_changed_items(context);
+        if let Some(activation) = handle_step_result(context, &mut self.group, call_id, result) {
+            if let Some(range) = &activation.redirected_range {
+                self.scheduler.retry_waiters_in(context, &mut self.group, range);
+            }
+            if activation.has_ended {
+                self.update_suspension(context);
+            }
+        }
+        self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
     fn handle_prefetch(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
-        self.resume_chunk(context, request_id);
-        self.resume_prefetched_waiter(context, request_id);
-        self.serve_changed_items(context);
+        MigrationDestination::new(&mut self.group).resume_chunk(context, request_id);
+        self.scheduler.resume_prefetched_waiter(context, &mut self.group, request_id);
+        self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
-        self.expire_pause(context.now);
-        self.handle_timeouts(context);
-        if let Some(request_id) = self.queues.paused_scans.pop_front() {
-            self.retry_waiter(context, request_id);
-        }
+        self.scheduler.handle_timeouts(context, &mut self.group);
+        self.scheduler.resume_paused_scan(context, &mut self.group);
         // A call starts with a full batch only while the group changes its members or its leader.
         if context.store.is_batch_full() {
             self.suspended_until = context.now + BACKGROUND_STEP_INTERVAL;
@@ -221,32 +226,35 @@ impl GroupLeader for PartitionLeader {
             self.run_maintenance(context);
         }
         if !context.store.is_batch_full() {
-            self.records.advance_indexes(context);
+            self.group.records.advance_indexes(context);
         }
-        for run_step in [Self::reshape_tree, Self::advance_migrations, Self::retry_deferred_writes] {
-            if !context.store.is_batch_full() {
-                run_step(self, context);
-            }
+        if !context.store.is_batch_full() {
+            self.reshaper.reshape_tree(context, &mut self.group);
         }
-        self.serve_changed_items(context);
+        if !context.store.is_batch_full() {
+            self.advance_migrations(context);
+        }
+        if !context.store.is_batch_full() {
+            self.scheduler.retry_deferred_writes(context, &mut self.group);
+        }
+        self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
     fn get_next_tick(&self) -> MonotonicTime {
-        if !self.queues.paused_scans.is_empty() || !self.queues.deferred_writes.is_empty() {
+        if self.scheduler.has_runnable_waiter() {
             return self.suspended_until;
         }
         let optional_ticks = [
-            self.queues.get_next_timeout(),
-            self.pause.get_timeout(),
-            self.migrations.get_next_step(),
-            self.records.get_next_index_step(),
-            self.size_splitter.get_next_step(),
+            self.scheduler.get_next_timeout(),
+            self.group.migrations.get_next_step(),
+            self.group.records.get_next_index_step(),
+            self.group.size_splitter.get_next_step(),
         ];
-        let periodic_tick = self.maintenance_timer.due_at.min(self.heat_timer.due_at);
+        let periodic_tick = self.maintenance_timer.get_due_time().min(self.reshaper.get_next_step());
         optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)
     }
 
     fn take_queued_request_ids(&mut self) -> Vec<RequestId> {
-        self.queues.take_request_ids()
+        self.scheduler.take_request_ids()
     }
 }

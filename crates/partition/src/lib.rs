@@ -5,6 +5,7 @@
 
 mod change_log;
 mod config;
+mod group;
 mod inspection;
 mod intents;
 mod layout;
@@ -19,6 +20,7 @@ mod salvage;
 mod shape;
 mod state;
 mod tables;
+mod timer;
 mod tree;
 mod versions;
 

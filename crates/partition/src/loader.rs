@@ -3,6 +3,7 @@
 //! Invariant: the group serves nothing until the last step, so every step sees the same store.
 
 use crate::config::PartitionConfig;
+use crate::group::Group;
 use crate::intents::IntentLoader;
 use crate::layout::{INTENT_LOG, METADATA};
 use crate::leader::PartitionLeader;
@@ -88,6 +89,7 @@ impl PartitionLoader {
         let Self { group_id, config, mut tree, intents, .. } = *self;
         tree.load_counts(context.store);
         let intents = intents.into_intents(context);
-        LoadProgress::Ready(Box::new(PartitionLeader::load(context, group_id, config, tree, intents)))
+        let group = Group::load(context, group_id, config, tree, intents);
+        LoadProgress::Ready(Box::new(PartitionLeader::new(group, context.now)))
     }
 }

@@ -11,7 +11,10 @@
 
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::{AttemptId, GroupRequest, Keys, MonotonicTime, NodeId, ReadMode, RequestId, Timestamp};
+use coppicedb_protocol::{
+    AttemptId, GroupError, GroupRequest, GroupResponse, Keys, LeaderContext, MonotonicTime, NodeId, ReadMode,
+    RequestId, Timestamp, Vote,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
@@ -170,6 +173,19 @@ impl Queues {
         if let Some(attempt) = waiter.attempt {
             self.prepares.remove(&(attempt, request_id));
         }
+    }
+
+    /// Answers a waiter with `error`, and removes it.
+    pub(crate) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
+        let Some(operation) = self.take_operation(request_id) else {
+            return;
+        };
+        let result = match (operation.request, error) {
+            (GroupRequest::Prepare(_), GroupError::Contended) => Ok(GroupResponse::Vote(Vote::Conflict)),
+            (_, error) => Err(error),
+        };
+        context.reply_now(request_id, result);
+        self.remove_waiter(request_id);
     }
 
     fn update_queue(&mut self, key: &Key, update: impl FnOnce(&mut ItemQueue)) {

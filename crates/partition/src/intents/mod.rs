@@ -17,9 +17,9 @@ pub(crate) use record::{IntentRecord, IntentState};
 use crate::layout::{ITEMS, STAGED_ITEMS};
 use bytes::Bytes;
 use clock::{IntentClock, IntentTime};
-use coppicedb_model::{Item, Key, KeyRange, WriteAction, WriteKind, preload_memory};
+use coppicedb_model::{Item, Key, KeyRange, TableId, WriteAction, WriteKind, preload_memory};
 use coppicedb_protocol::{
-    AttemptId, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
+    AttemptId, ClusterMap, Effect, GroupStore, Keys, LeaderContext, MonotonicTime, Timestamp, get_encoded_bytes,
 };
 use log::{Event, IntentLog, Pin, Slot};
 use pending_updates::PendingUpdates;
@@ -408,6 +408,10 @@ impl Intents {
     pub(crate) fn iterate_ages(&self, now: MonotonicTime) -> impl Iterator<Item = (AttemptId, Duration)> {
         let unresolved = self.iter().filter(|intent| !intent.record.is_marker());
         unresolved.map(move |intent| (intent.record.attempt, self.clock.measure_age(intent.prepared_at, now)))
+    }
+
+    pub(crate) fn has_intent_on_dropped_table(&self, map: &ClusterMap) -> bool {
+        self.iter().any(|intent| map.is_table_dropped(TableId::from_key(&intent.record.key)))
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Intent> {

@@ -1,9 +1,9 @@
 //! Delays a chunk until the destination can import its records without waiting for the disk.
 
+use super::MigrationDestination;
 use super::copy::CHANGED_KEYS_PREFETCH_ID;
 use super::messages::{Chunk, MigrationId, Step};
 use crate::intents::clock::IntentClock;
-use crate::leader::PartitionLeader;
 use coppicedb_protocol::{GroupResponse, LeaderContext, RequestId, encode};
 
 pub(super) struct ReceivedChunk {
@@ -20,16 +20,20 @@ impl ReceivedChunk {
     }
 }
 
-impl PartitionLeader {
+impl MigrationDestination<'_> {
     pub(super) fn prefetch_or_stage_chunk(
         &mut self,
         context: &mut LeaderContext<'_>,
         request_id: RequestId,
         mut received: ReceivedChunk,
     ) {
-        if self.records.prefetch_batch(context.store, &received.chunk.records, &mut received.prefetch_count, request_id)
-        {
-            self.migrations.prefetching_chunks.insert(request_id, received);
+        if self.group.records.prefetch_batch(
+            context.store,
+            &received.chunk.records,
+            &mut received.prefetch_count,
+            request_id,
+        ) {
+            self.group.migrations.prefetching_chunks.insert(request_id, received);
             return;
         }
         let reply = self.execute_step(context, received.id, Step::Stage(received.chunk), received.source_clock);
@@ -38,8 +42,8 @@ impl PartitionLeader {
 
     pub(crate) fn resume_chunk(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
         if request_id == CHANGED_KEYS_PREFETCH_ID {
-            self.migrations.is_prefetching_changed_keys = false;
-        } else if let Some(received) = self.migrations.prefetching_chunks.remove(&request_id) {
+            self.group.migrations.is_prefetching_changed_keys = false;
+        } else if let Some(received) = self.group.migrations.prefetching_chunks.remove(&request_id) {
             self.prefetch_or_stage_chunk(context, request_id, received);
         }
     }

@@ -9,10 +9,10 @@
 //! Requests wait behind a chunk in the connection and the log, and for the handoff from the seal until the activation,
 //! so both are kept small. See `journal/decisions/150-migration-chunks.md`.
 
+use super::MigrationSource;
 use super::messages::Chunk;
 use super::throttle::Throttle;
 use crate::layout::ITEMS;
-use crate::leader::PartitionLeader;
 use crate::retention::ExportProgress;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
@@ -129,7 +129,7 @@ impl CopyProgress {
     }
 }
 
-impl PartitionLeader {
+impl MigrationSource<'_> {
     pub(super) fn advance_copy(
         &mut self,
         context: &mut LeaderContext<'_>,

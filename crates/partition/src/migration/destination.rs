@@ -1,9 +1,9 @@
 //! The receiving side of a migration. Staged items lie at their final keys, and are invisible because no leaf has them.
 
-use super::messages::{Chunk, Handoff, MigrationId, Reply};
+use super::MigrationDestination;
+use super::messages::{Chunk, Handoff, MigrationId, Reply, Step};
 use crate::intents::clock::IntentClock;
 use crate::layout::{ITEMS, RecordKind};
-use crate::leader::PartitionLeader;
 use crate::shape::Traffic;
 use coppicedb_model::{KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, Route, encode};
@@ -46,7 +46,40 @@ impl Incoming {
     }
 }
 
-impl PartitionLeader {
+impl MigrationDestination<'_> {
+    pub(super) fn execute_step(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        id: MigrationId,
+        step: Step,
+        source_clock: IntentClock,
+    ) -> Reply {
+        match step {
+            Step::CheckAlive if self.group.migrations.outgoing.contains_key(&id) => Reply::Accepted,
+            Step::CheckAlive => Reply::Refused,
+            Step::CheckReceived { chunk_sequence } => self.check_receipt(context, id, chunk_sequence),
+            _ if context.store.is_batch_full() => Reply::Busy,
+            Step::Reserve { range, generation, archive_settings } => {
+                self.group.adopt_archive_settings(context, archive_settings);
+                self.reserve_range(context, id, range, generation, source_clock)
+            }
+            Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
+            Step::Activate(handoff) => self.activate_range(context, id, handoff),
+            Step::Discard => self.discard_range(context, id),
+        }
+    }
+
+    /// Asks the sources of incoming migrations whether they have aborted, as far as that is due.
+    pub(crate) fn check_sources(&mut self, context: &mut LeaderContext<'_>) {
+        let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= context.now).is_some();
+        let incoming = self.group.migrations.incoming.iter_mut();
+        let due_ids: Vec<_> =
+            incoming.filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id)).collect();
+        for id in due_ids {
+            self.group.migrations.send_step(context, self.group.intents.get_clock(), id.source, id, &Step::CheckAlive);
+        }
+    }
+
     pub(super) fn reserve_range(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -55,28 +88,28 @@ impl PartitionLeader {
         generation: u64,
         source_clock: IntentClock,
     ) -> Reply {
-        if self.migrations.incoming.contains_key(&id) {
+        if self.group.migrations.incoming.contains_key(&id) {
             return Reply::Accepted;
         }
         // A later departure shows that this is a delayed copy of a step of a migration that has ended.
-        if self.tree.get_departure_generation(&range) > Some(generation)
-            || self.tree.leaves.iter_overlapping(&range).next().is_some()
-            || self.migrations.overlaps(&range)
+        if self.group.tree.get_departure_generation(&range) > Some(generation)
+            || self.group.tree.leaves.iter_overlapping(&range).next().is_some()
+            || self.group.migrations.overlaps(&range)
             || context.is_storage_saturated
             || context.map.is_table_dropped(TableId::from_key(&range.start))
-            || context.map.drop_version < self.state.get_drop_version()
+            || context.map.drop_version < self.group.state.get_drop_version()
         {
             return Reply::Refused;
         }
         let (_, mut incoming) = Incoming::from_record(IncomingRecord { id, range, next_sequence: 0 }, context.now);
         incoming.observe_source_clock(source_clock);
         incoming.save(context.store);
-        self.migrations.incoming.insert(id, incoming);
+        self.group.migrations.incoming.insert(id, incoming);
         Reply::Accepted
     }
 
     pub(super) fn stage_chunk(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, chunk: Chunk) -> Reply {
-        let Some(incoming) = self.migrations.incoming.get_mut(&id) else { return Reply::Refused };
+        let Some(incoming) = self.group.migrations.incoming.get_mut(&id) else { return Reply::Refused };
         if chunk.sequence != incoming.record.next_sequence {
             return if chunk.sequence < incoming.record.next_sequence { Reply::Accepted } else { Reply::Refused };
         }
@@ -97,11 +130,11 @@ impl PartitionLeader {
             });
         }
         // These records state committed facts, so they do no harm if the migration is aborted.
-        self.records.import_batch(context.store, self.state.get_elapsed_ms(context.now), chunk.records);
+        self.group.records.import_batch(context.store, self.group.state.get_elapsed_ms(context.now), chunk.records);
     }
 
     fn remove_incoming(&mut self, store: &mut dyn GroupStore, id: MigrationId) -> Option<IncomingRecord> {
-        let incoming = self.migrations.incoming.remove(&id)?;
+        let incoming = self.group.migrations.incoming.remove(&id)?;
         RecordKind::IncomingMigration.delete_record(store, &encode(&id));
         Some(incoming.record)
     }
@@ -113,7 +146,7 @@ impl PartitionLeader {
         id: MigrationId,
         handoff: Handoff,
     ) -> Reply {
-        let incoming = self.migrations.incoming.get(&id);
+        let incoming = self.group.migrations.incoming.get(&id);
         // Only a deposed leader lacks a chunk that its group has accepted. Its reply never passes the barrier.
         if incoming.is_some_and(|incoming| incoming.record.next_sequence != handoff.last_chunk.sequence) {
             return Reply::Busy;
@@ -121,26 +154,26 @@ impl PartitionLeader {
         let source_clock = incoming.and_then(|incoming| incoming.source_clock);
         if let Some(IncomingRecord { range, .. }) = self.remove_incoming(context.store, id) {
             self.apply_chunk(context, handoff.last_chunk);
-            self.state.raise_high_water(context, handoff.high_water);
-            self.state.raise_attempt_floor(context, handoff.attempt_floor);
-            self.tree.remove_departures(context.store, &range);
+            self.group.state.raise_high_water(context, handoff.high_water);
+            self.group.state.raise_attempt_floor(context, handoff.attempt_floor);
+            self.group.tree.remove_departures(context.store, &range);
             let generation = handoff.leaves.iter().map(|leaf| leaf.record.generation).max().unwrap_or_default();
             for mut leaf in handoff.leaves {
                 leaf.record.generation = generation;
                 let traffic = Traffic::from_migration(context.now, leaf.write_rate, leaf.read_rate);
                 let shape = leaf.record.shape.clone();
-                self.tree.create_leaf(context.store, &[leaf.record], shape, traffic);
+                self.group.tree.create_leaf(context.store, &[leaf.record], shape, traffic);
             }
             for (index, (record, staged_item)) in handoff.intents.into_iter().enumerate() {
                 let prepared_at = handoff.prepare_times.get(index).copied().unwrap_or_default();
                 let age = source_clock.expect("every step has a reading").measure_age(prepared_at, context.now);
-                self.intents.save_epoch_once(context);
-                self.intents.import_intent(context.store, context.now, record, staged_item, age);
+                self.group.intents.save_epoch_once(context);
+                self.group.intents.import_intent(context.store, context.now, record, staged_item, age);
             }
-            self.intents.locks.mark_import();
-            self.changes.record_change_of_all_keys();
-            self.ownership_index = context.store.get_write_index();
-            let route = Route { range, group_id: self.group_id, generation: generation + 1 };
+            self.group.intents.locks.mark_import();
+            self.group.changes.record_change_of_all_keys();
+            self.group.ownership_index = context.store.get_write_index();
+            let route = Route { range, group_id: self.group.id, generation: generation + 1 };
             context.emit_durably(LeaderOutput::PublishRoute(route));
         }
         self.create_activation_reply(context)
@@ -153,7 +186,7 @@ impl PartitionLeader {
         id: MigrationId,
         chunk_sequence: Option<u64>,
     ) -> Reply {
-        match (self.migrations.incoming.get(&id), chunk_sequence) {
+        match (self.group.migrations.incoming.get(&id), chunk_sequence) {
             (Some(incoming), Some(sequence)) if sequence < incoming.record.next_sequence => Reply::Accepted,
             (Some(_), _) => Reply::Busy,
             (None, Some(_)) => Reply::Refused,
@@ -163,7 +196,7 @@ impl PartitionLeader {
 
     fn create_activation_reply(&self, context: &mut LeaderContext<'_>) -> Reply {
         // While the source waits, it delays the end of the deletion, for which these intents must be resolved.
-        if self.has_intents_on_deleted_tables(context) { Reply::Resolving } else { Reply::Accepted }
+        if self.group.intents.has_intent_on_dropped_table(context.map) { Reply::Resolving } else { Reply::Accepted }
     }
 
     pub(super) fn discard_range(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Reply {
@@ -181,7 +214,7 @@ impl PartitionLeader {
     ) {
         if reply == Some(Reply::Refused) {
             self.discard_range(context, id);
-        } else if let Some(incoming) = self.migrations.incoming.get_mut(&id) {
+        } else if let Some(incoming) = self.group.migrations.incoming.get_mut(&id) {
             incoming.next_check_at = Some(context.now + CHECK_INTERVAL);
         }
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 /// Unique in the cluster, since only one leader of the source group has this term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct MigrationId {
+pub(crate) struct MigrationId {
     pub(super) source: GroupId,
     pub(super) term: Term,
     pub(super) ordinal: u64,

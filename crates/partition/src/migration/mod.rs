@@ -19,10 +19,16 @@ mod source;
 mod suspension;
 mod throttle;
 
-use crate::intents::IntentRecord;
+pub(crate) use suspension::SuspensionEvent;
+
+use crate::change_log::ChangeLog;
+use crate::config::PartitionConfig;
+use crate::group::Group;
 use crate::intents::clock::{IntentClock, IntentTime};
+use crate::intents::{IntentRecord, Intents};
 use crate::layout::RecordKind;
-use crate::leader::PartitionLeader;
+use crate::retention::RetainedRecords;
+use crate::state::GroupState;
 use crate::tree::Tree;
 use bytes::Bytes;
 use chunk_prefetch::ReceivedChunk;
@@ -42,7 +48,7 @@ use suspension::Suspension;
 /// A turn has one step, so that no request waits for the steps of all migrations. An overloaded leader has few turns, so
 /// there it has up to `MAX_STEPS_PER_TURN` of those that have waited this long.
 const MAX_STEP_DELAY: Duration = Duration::from_millis(30);
-const MAX_STEPS_PER_TURN: usize = 8;
+pub(crate) const MAX_STEPS_PER_TURN: usize = 8;
 
 pub(crate) struct Migrations {
     outgoing: BTreeMap<MigrationId, Outgoing>,
@@ -107,6 +113,21 @@ impl Migrations {
         self.next_ordinal
     }
 
+    /// Sends `step` once everything that it was computed from is committed.
+    fn send_step(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        clock: IntentClock,
+        group_id: GroupId,
+        id: MigrationId,
+        step: &Step,
+    ) {
+        let call_id = self.issue_ordinal();
+        self.calls.insert(call_id, id);
+        let request = GroupRequest::Internal(encode(&(id, step, clock.read_time(context.now))));
+        context.emit_durably(LeaderOutput::Call { call_id, group_id, request });
+    }
+
     /// Returns the ranges of all migrations, outgoing and incoming.
     pub(crate) fn list_ranges(&self) -> impl Iterator<Item = &KeyRange> {
         let outgoing = self.outgoing.values().map(|migration| &migration.range);
@@ -153,8 +174,9 @@ impl Migrations {
         self.outgoing.values_mut().for_each(|migration| migration.record_retry_record(key, item_bytes));
     }
 
-    /// Returns the outgoing migration that has waited longest for a step that is due, and at least `min_delay`.
-    fn take_due_step(&mut self, now: MonotonicTime, min_delay: Duration) -> Option<MigrationId> {
+    /// Returns the outgoing migration that has waited longest for a step that is due, as step `step_index` of a turn.
+    pub(crate) fn take_due_step(&mut self, now: MonotonicTime, step_index: usize) -> Option<MigrationId> {
+        let min_delay = if step_index == 0 { Duration::ZERO } else { MAX_STEP_DELAY };
         let is_due = |migration: &Outgoing| {
             migration.get_due_time(&self.pacer).is_some_and(|time| time <= now)
                 && migration.next_step_at.is_some_and(|time| time + min_delay <= now)
@@ -171,47 +193,48 @@ impl Migrations {
     }
 }
 
-impl PartitionLeader {
-    /// Sends `step` once everything that it was computed from is committed.
-    fn send_step(&mut self, context: &mut LeaderContext<'_>, group_id: GroupId, id: MigrationId, step: &Step) {
-        let call_id = self.migrations.issue_ordinal();
-        self.migrations.calls.insert(call_id, id);
-        let request = GroupRequest::Internal(encode(&(id, step, self.intents.get_clock().read_time(context.now))));
-        context.emit_durably(LeaderOutput::Call { call_id, group_id, request });
+/// The destination of an outgoing migration has taken over its range.
+pub(crate) struct Activation {
+    /// The range whose waiters are now redirected.
+    pub(crate) redirected_range: Option<KeyRange>,
+    /// The source has deleted its copy, and forgotten the migration.
+    pub(crate) has_ended: bool,
+}
+
+/// The sending side of a group's migrations. It returns what the waiting requests must learn, and retries none itself.
+pub(crate) struct MigrationSource<'a> {
+    group_id: GroupId,
+    config: &'a PartitionConfig,
+    migrations: &'a mut Migrations,
+    state: &'a mut GroupState,
+    tree: &'a mut Tree,
+    intents: &'a mut Intents,
+    records: &'a mut RetainedRecords,
+    change_log: &'a mut ChangeLog,
+}
+
+impl<'a> MigrationSource<'a> {
+    pub(crate) fn new(group: &'a mut Group) -> Self {
+        let Group { id, config, migrations, state, tree, intents, records, change_log, .. } = group;
+        Self { group_id: *id, config, migrations, state, tree, intents, records, change_log }
+    }
+}
+
+/// The receiving side of a group's migrations. It answers every step that another group sends.
+pub(crate) struct MigrationDestination<'a> {
+    group: &'a mut Group,
+}
+
+impl<'a> MigrationDestination<'a> {
+    pub(crate) fn new(group: &'a mut Group) -> Self {
+        Self { group }
     }
 
-    fn execute_step(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        id: MigrationId,
-        step: Step,
-        source_clock: IntentClock,
-    ) -> Reply {
-        match step {
-            Step::CheckAlive if self.migrations.outgoing.contains_key(&id) => Reply::Accepted,
-            Step::CheckAlive => Reply::Refused,
-            Step::CheckReceived { chunk_sequence } => self.check_receipt(context, id, chunk_sequence),
-            _ if context.store.is_batch_full() => Reply::Busy,
-            Step::Reserve { range, generation, archive_settings } => {
-                self.adopt_archive_settings(context, archive_settings);
-                self.reserve_range(context, id, range, generation, source_clock)
-            }
-            Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
-            Step::Activate(handoff) => self.activate_range(context, id, handoff),
-            Step::Discard => self.discard_range(context, id),
-        }
-    }
-
-    pub(crate) fn handle_migration_request(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        request_id: RequestId,
-        payload: &[u8],
-    ) {
+    pub(crate) fn handle_request(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, payload: &[u8]) {
         let reply = match decode::<(MigrationId, Step, IntentTime)>(payload) {
             Ok((id, step, sent_at)) => {
                 let source_clock = IntentClock::from_reading(sent_at, context.now);
-                if let Some(incoming) = self.migrations.incoming.get_mut(&id) {
+                if let Some(incoming) = self.group.migrations.incoming.get_mut(&id) {
                     incoming.observe_source_clock(source_clock);
                 }
                 if let Step::Stage(chunk) = step {
@@ -230,41 +253,20 @@ impl PartitionLeader {
         let result = Ok(GroupResponse::Internal(encode(&reply)));
         context.outputs.push((barrier, LeaderOutput::Reply { request_id, result }));
     }
+}
 
-    pub(crate) fn handle_migration_reply(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        call_id: u64,
-        result: GroupResult,
-    ) {
-        let Some(id) = self.migrations.calls.remove(&call_id) else { return };
-        let reply = if let Ok(GroupResponse::Internal(payload)) = result { decode(&payload).ok() } else { None };
-        if id.source == self.group_id {
-            self.handle_destination_reply(context, id, reply);
-        } else {
-            self.handle_source_reply(context, id, reply);
-        }
+/// Passes the `result` of a step that `group` has sent to the side that has sent it.
+pub(crate) fn handle_step_result(
+    context: &mut LeaderContext<'_>,
+    group: &mut Group,
+    call_id: u64,
+    result: GroupResult,
+) -> Option<Activation> {
+    let id = group.migrations.calls.remove(&call_id)?;
+    let reply = if let Ok(GroupResponse::Internal(payload)) = result { decode(&payload).ok() } else { None };
+    if id.source == group.id {
+        return MigrationSource::new(group).handle_destination_reply(context, id, reply);
     }
-
-    pub(crate) fn advance_migrations(&mut self, context: &mut LeaderContext<'_>) {
-        self.update_suspension(context);
-        let now = context.now;
-        let is_due = |time: &mut Option<MonotonicTime>| time.take_if(|time| *time <= now).is_some();
-        for step_index in 0..MAX_STEPS_PER_TURN {
-            let min_delay = if step_index == 0 { Duration::ZERO } else { MAX_STEP_DELAY };
-            let Some(id) = self.migrations.take_due_step(now, min_delay) else { break };
-            self.advance_outgoing(context, id);
-            if context.store.is_batch_full() {
-                break;
-            }
-        }
-        self.retry_throttled_writes(context);
-        let incoming = self.migrations.incoming.iter_mut();
-        for id in incoming
-            .filter_map(|(id, migration)| is_due(&mut migration.next_check_at).then_some(*id))
-            .collect::<Vec<_>>()
-        {
-            self.send_step(context, id.source, id, &Step::CheckAlive);
-        }
-    }
+    MigrationDestination::new(group).handle_source_reply(context, id, reply);
+    None
 }

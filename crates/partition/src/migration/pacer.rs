@@ -3,7 +3,7 @@
 //! Invariant: together they copy no faster than one migration alone may. See
 //! `journal/decisions/241-pacing-of-migrations.md`.
 
-use crate::leader::BACKGROUND_STEP_INTERVAL;
+use crate::timer::BACKGROUND_STEP_INTERVAL;
 use coppicedb_protocol::{LeaderContext, MonotonicTime};
 use std::time::Duration;
 

@@ -2,9 +2,9 @@
 //!
 //! Invariant: beside the last chunk, a handoff has at most `max_handoff_bytes`, so that it fits an entry and a message.
 
+use super::MigrationSource;
 use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf};
 use crate::layout::{METADATA, RecordKind};
-use crate::leader::PartitionLeader;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{GroupStore, LeaderContext, Route, Timestamp, decode_stored, encode, get_encoded_bytes};
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ pub(super) fn load_sealed_records(store: &mut dyn GroupStore) -> Vec<SealedRecor
     records
 }
 
-impl PartitionLeader {
+impl MigrationSource<'_> {
     /// Returns whether the leaf records and the intents of `range` fit a handoff.
     pub(super) fn can_seal(&self, store: &mut dyn GroupStore, range: &KeyRange) -> bool {
         let leaves = self.tree.leaves.iter_overlapping(range);

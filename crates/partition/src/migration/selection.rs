@@ -2,7 +2,8 @@
 //!
 //! Adjacent leaves migrate together, which costs one pass over the retry records and leaves one route.
 
-use crate::leader::PartitionLeader;
+use super::MigrationSource;
+use crate::inspection::measure_leaves;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{GroupId, LeaderContext, LoadPlan, get_encoded_bytes};
@@ -34,16 +35,20 @@ fn compute_load_per_byte(leaf: &Leaf) -> f64 {
     get_leaf_load(leaf) / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES)
 }
 
-impl PartitionLeader {
+impl MigrationSource<'_> {
     pub(crate) fn move_load(&mut self, context: &mut LeaderContext<'_>, plan: &LoadPlan) -> Result<String, String> {
         let is_slowed = !plan.is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
-        let initial_load = self.get_load(context.now).get_remaining_load();
+        let initial_load = measure_leaves(self.tree, self.migrations).get_remaining_load();
         let mut result = Err(format!("group_id={} has only load={initial_load:.0} left", self.group_id));
         if plan.is_urgent {
             self.split_until_leaves_fit(context, plan.compute_excess(initial_load), plan.moves.len());
         }
         for (index, &(destination, load)) in plan.moves.iter().enumerate() {
-            let amount = plan.compute_move_load(index, initial_load, self.get_load(context.now).get_remaining_load());
+            let amount = plan.compute_move_load(
+                index,
+                initial_load,
+                measure_leaves(self.tree, self.migrations).get_remaining_load(),
+            );
             if amount > TOLERANCE * load {
                 result =
                     result.or(self.migrate_runs(context, destination, amount, get_leaf_load, compute_load_per_byte));

@@ -5,8 +5,9 @@ use super::messages::{Chunk, MigrationId, Reply, Step};
 use super::pacer::Pacer;
 use super::seal::SealedRecord;
 use super::throttle::Throttle;
+use super::{Activation, MigrationSource};
 use crate::layout::{ITEMS, RecordKind};
-use crate::leader::{BACKGROUND_STEP_INTERVAL, PartitionLeader};
+use crate::timer::BACKGROUND_STEP_INTERVAL;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode};
 use std::ops::Range;
@@ -125,7 +126,7 @@ impl Outgoing {
     }
 }
 
-impl PartitionLeader {
+impl MigrationSource<'_> {
     /// Starts to migrate `range`, which consists of whole leaves. They can still split.
     pub(crate) fn start_migration(
         &mut self,
@@ -171,13 +172,16 @@ impl PartitionLeader {
         self.tree.leaves.iter_overlapping(range).map(|(_, leaf)| leaf.record.generation).max().unwrap_or_default()
     }
 
-    pub(super) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) {
+    /// Runs the next step of the migration `id`. Returns its range if that step was the seal. The caller then retries
+    /// the waiters of the range, and calls this again to send the handoff.
+    pub(crate) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Option<KeyRange> {
         let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
         let mut next_step_at = context.now + BACKGROUND_STEP_INTERVAL;
         if let Phase::Copying(copy) = &mut outgoing.phase {
             let has_timed_out = copy.measure_seal_delay(context.now) >= STEP_TIMEOUT;
             if has_timed_out || context.map.is_table_dropped(TableId::from_key(&outgoing.range.start)) {
-                return self.abort_migration(context, id, outgoing.destination);
+                self.abort_migration(context, id, outgoing.destination);
+                return None;
             }
             if outgoing.pending_step.is_none()
                 && copy.prepare_step(context.store, &outgoing.range, self.config.chunk_size_bytes)
@@ -188,7 +192,7 @@ impl PartitionLeader {
                     ChunkState::Last => {
                         let floor = copy.get_attempt_floor();
                         let last_chunk = copy.take_chunk();
-                        return self.seal_migration(context, id, outgoing, last_chunk, floor);
+                        return Some(self.seal_migration(context, id, outgoing, last_chunk, floor));
                     }
                 }
             }
@@ -197,11 +201,18 @@ impl PartitionLeader {
             Some(step) => {
                 outgoing.pending_since.get_or_insert(context.now);
                 let check = step.create_check().filter(|_| outgoing.is_maybe_received);
-                self.send_step(context, outgoing.destination, id, check.as_ref().unwrap_or(step));
+                self.migrations.send_step(
+                    context,
+                    self.intents.get_clock(),
+                    outgoing.destination,
+                    id,
+                    check.as_ref().unwrap_or(step),
+                );
             }
             None => outgoing.next_step_at = Some(next_step_at),
         }
         self.migrations.outgoing.insert(id, outgoing);
+        None
     }
 
     fn seal_migration(
@@ -211,13 +222,12 @@ impl PartitionLeader {
         outgoing: Outgoing,
         last_chunk: Chunk,
         floor: Timestamp,
-    ) {
+    ) -> KeyRange {
         let Outgoing { range, destination, .. } = outgoing;
         let route = Route { generation: self.get_generation(&range) + 1, range: range.clone(), group_id: destination };
         let record = self.log_seal(context, id, route, last_chunk, floor);
         self.migrations.outgoing.extend([Outgoing::from_record(record, None)]);
-        self.retry_waiters_in(context, &range);
-        self.advance_outgoing(context, id);
+        range
     }
 
     pub(crate) fn abort_unsealed_migrations(&mut self, context: &mut LeaderContext<'_>) {
@@ -232,7 +242,7 @@ impl PartitionLeader {
         let phase = self.migrations.outgoing.remove(&id).map(|outgoing| outgoing.phase);
         assert!(matches!(phase, None | Some(Phase::Copying(_))), "migration id={id:?} is sealed and cannot be aborted");
         context.counters.aborted_migration_count += 1;
-        self.send_step(context, destination, id, &Step::Discard);
+        self.migrations.send_step(context, self.intents.get_clock(), destination, id, &Step::Discard);
     }
 
     pub(super) fn handle_destination_reply(
@@ -240,8 +250,8 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         id: MigrationId,
         reply: Option<Reply>,
-    ) {
-        let Some(outgoing) = self.migrations.outgoing.get_mut(&id) else { return };
+    ) -> Option<Activation> {
+        let outgoing = self.migrations.outgoing.get_mut(&id)?;
         let destination = outgoing.destination;
         let has_timed_out = outgoing.pending_since.is_some_and(|time| context.now - time >= STEP_TIMEOUT);
         outgoing.is_maybe_received = matches!(reply, None | Some(Reply::Resolving));
@@ -255,8 +265,7 @@ impl PartitionLeader {
                 // The recovery of those intents can need this range, so its requests must not stay queued.
                 outgoing.phase = Phase::Activated { generation };
                 outgoing.next_step_at = Some(context.now + RETRY_DELAY);
-                let range = outgoing.range.clone();
-                self.retry_waiters_in(context, &range);
+                return Some(Activation { redirected_range: Some(outgoing.range.clone()), has_ended: false });
             }
             (&Phase::Sealed { generation } | &Phase::Activated { generation }, Some(Reply::Accepted)) => {
                 let range = outgoing.range.clone();
@@ -270,10 +279,8 @@ impl PartitionLeader {
                 let route = Route { range: range.clone(), group_id: destination, generation };
                 context.emit_now(LeaderOutput::PublishRoute(route));
                 // A redirect returns a credit, which its gateway would use for the leaves that are still migrating.
-                if !self.migrations.suspension.is_active() {
-                    self.retry_waiters_in(context, &range);
-                }
-                self.update_suspension(context);
+                let redirected_range = (!self.migrations.suspension.is_active()).then_some(range);
+                return Some(Activation { redirected_range, has_ended: true });
             }
             (Phase::Copying(_), reply) if reply == Some(Reply::Refused) || has_timed_out => {
                 self.abort_migration(context, id, destination);
@@ -282,5 +289,6 @@ impl PartitionLeader {
                 outgoing.next_step_at = Some(context.now + RETRY_DELAY);
             }
         }
+        None
     }
 }

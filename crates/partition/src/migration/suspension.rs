@@ -4,10 +4,10 @@
 //! ends with as many changes as it has sent. A suspended request keeps its gateway's credit, so the leader has only
 //! the copy to do. See `journal/decisions/640-spreading-a-viral-range.md`.
 
+use super::MigrationSource;
 use super::Migrations;
-use crate::leader::PartitionLeader;
-use coppicedb_model::KeyRange;
-use coppicedb_protocol::{GroupError, LeaderContext, Limit, MonotonicTime, Overload};
+use crate::inspection::measure_leaves;
+use coppicedb_protocol::{LeaderContext, Limit, MonotonicTime, Overload};
 use std::time::Duration;
 
 /// The default rate limit copies the most that a group migrates at once in this time.
@@ -29,41 +29,47 @@ impl Suspension {
     }
 }
 
+/// What a suspension requires of the waiting requests.
+pub(crate) enum SuspensionEvent {
+    /// The suspension has ended, so all of them are tried again.
+    RetryWaiters,
+    RefuseWaiters(Overload),
+}
+
 impl Migrations {
+    pub(crate) fn get_suspension_end(&self) -> Option<MonotonicTime> {
+        self.suspension.ends_at
+    }
+
     pub(crate) fn is_suspended(&self, key: &[u8]) -> bool {
         self.suspension.is_active() && self.find_outgoing(key).is_some()
     }
 }
 
-impl PartitionLeader {
-    /// Returns when the current suspension ends at the latest. A change of the leader before then would abort the
-    /// migrations that relieve it.
-    pub fn get_suspension_end(&self) -> Option<MonotonicTime> {
-        self.migrations.suspension.ends_at
-    }
-
+impl MigrationSource<'_> {
     /// The measured load falls during a suspension, so the next one starts only after requests have been served.
-    pub(super) fn update_suspension(&mut self, context: &mut LeaderContext<'_>) {
+    pub(crate) fn update_suspension(&mut self, context: &mut LeaderContext<'_>) -> Option<SuspensionEvent> {
         let Migrations { suspension, outgoing, .. } = &mut self.migrations;
         suspension.min_load.take_if(|_| outgoing.is_empty());
         if suspension.ends_at.take_if(|time| *time <= context.now || outgoing.is_empty()).is_some() {
-            self.retry_waiters_in(context, &KeyRange::ALL);
+            return Some(SuspensionEvent::RetryWaiters);
         } else if suspension.is_active() {
             if context.now >= suspension.next_refusal_at {
                 suspension.next_refusal_at = context.now + REFUSAL_INTERVAL;
                 let wait_ms = REFUSAL_INTERVAL.as_millis() as u64;
                 let overload = Overload::new(Limit::MigrationWait, Some(self.group_id), wait_ms, wait_ms);
-                for request_id in self.queues.list_waiters(&KeyRange::ALL) {
-                    self.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
-                }
+                return Some(SuspensionEvent::RefuseWaiters(overload));
             }
         } else if context.queueing_delay >= self.config.suspension_queueing_delay
-            && suspension.min_load.is_some_and(|min_load| self.get_load(context.now).get_load() > min_load)
+            && suspension
+                .min_load
+                .is_some_and(|min_load| measure_leaves(self.tree, self.migrations).get_load() > min_load)
         {
             self.migrations.suspension.ends_at = Some(context.now + MAX_DURATION);
             self.migrations.suspension.next_refusal_at = context.now + REFUSAL_INTERVAL;
             self.migrations.pacer.is_slowed = false;
             context.counters.suspension_count += 1;
         }
+        None
     }
 }

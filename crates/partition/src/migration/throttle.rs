@@ -3,8 +3,7 @@
 //! Invariant: a throttled write waits only for the next chunks, never for a transaction, so it closes no cycle of waits.
 
 use super::Migrations;
-use crate::leader::PartitionLeader;
-use coppicedb_protocol::{LeaderContext, MonotonicTime};
+use coppicedb_protocol::MonotonicTime;
 use std::time::Duration;
 
 /// Throttling starts after this many chunks that were smaller than the writes required. With the default sizes, they
@@ -54,14 +53,5 @@ impl Migrations {
     fn find_throttle(&mut self, key: &[u8], now: MonotonicTime) -> Option<&mut Throttle> {
         let mut throttles = self.outgoing.values_mut().filter_map(|migration| migration.find_throttle(key));
         throttles.next().filter(|throttle| throttle.is_enforced(now))
-    }
-}
-
-impl PartitionLeader {
-    /// Tries each throttled request once, in the order of their arrival.
-    pub(super) fn retry_throttled_writes(&mut self, context: &mut LeaderContext<'_>) {
-        for request_id in std::mem::take(&mut self.queues.throttled_writes) {
-            self.retry_waiter(context, request_id);
-        }
     }
 }

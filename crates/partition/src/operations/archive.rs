@@ -1,17 +1,19 @@
 //! A group's side of backups, restores and imports.
 
+use super::pause::WritePause;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
+use crate::group::Group;
 use crate::intents::IntentState;
 use crate::layout::{CHANGE_LOG, ITEMS, LEDGER_RECORDS};
-use crate::leader::PartitionLeader;
+use crate::migration::MigrationSource;
+use crate::queue::Queues;
 use crate::retention::build_token_range;
 use bytes::Bytes;
 use coppicedb_model::{Change, Direction, Item, Key, KeyPosition, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ArchivedToken, Barrier, BasePage, ChangeRecord, GroupError, GroupId,
-    GroupResponse, GroupStore, LeaderContext, LogMark, LogPosition, Prepare, RequestId, ScanRequest, Timestamp, Vote,
-    is_backup_state_table,
+    ArchiveRequest, ArchiveResponse, ArchivedToken, Barrier, BasePage, GroupError, GroupId, GroupResponse, GroupStore,
+    LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
 };
 
 /// The caller repeats the request after a backoff.
@@ -25,7 +27,18 @@ fn reply_at_once(response: ArchiveResponse) -> TryResult {
     Ok((GroupResponse::Archive(Box::new(response)), Barrier::default()))
 }
 
-impl PartitionLeader {
+/// Executes one try of an [`ArchiveRequest`].
+pub(super) struct Archiver<'a> {
+    group: &'a mut Group,
+    queues: &'a mut Queues,
+    pause: &'a mut WritePause,
+}
+
+impl<'a> Archiver<'a> {
+    pub(super) fn new(group: &'a mut Group, queues: &'a mut Queues, pause: &'a mut WritePause) -> Self {
+        Self { group, queues, pause }
+    }
+
     /// Like [`GroupStore::prefetch_range`], for what `request` reads.
     pub(super) fn prefetch_archive_read(
         &self,
@@ -39,72 +52,7 @@ impl PartitionLeader {
             ArchiveRequest::ReadTokens { first_sequence, .. } => (LEDGER_RECORDS, build_token_range(*first_sequence)),
             _ => return false,
         };
-        store.prefetch_range(column, &build_scan(range, self.config.chunk_size_bytes), request_id)
-    }
-
-    /// Starts to log changes if the map shows a new backup. It precedes the first write under each map.
-    pub(crate) fn follow_backup_table(&mut self, context: &mut LeaderContext<'_>) {
-        let epoch = self.change_log.find_backup_epoch(context.map);
-        if epoch.is_some() {
-            self.adopt_archive_settings(context, ArchiveSettings { epoch, ..ArchiveSettings::default() });
-        }
-    }
-
-    pub(crate) fn adopt_archive_settings(&mut self, context: &mut LeaderContext<'_>, settings: ArchiveSettings) {
-        if self.change_log.merge_settings(context.store, context.map, settings) {
-            self.abort_unsealed_migrations(context);
-        }
-    }
-
-    /// Records that `kind`, with the commit timestamp `timestamp`, has made `change`.
-    pub(super) fn log_change(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        key: &Key,
-        timestamp: Timestamp,
-        kind: &WriteKind,
-        change: &Change,
-    ) {
-        let is_job_state =
-            || context.map.tables.get(&TableId::from_key(key)).is_some_and(|t| is_backup_state_table(&t.name));
-        if self.change_log.is_logging() && !matches!(change, Change::Keep) && !is_job_state() {
-            let result = if let Change::Put(item) = change { Some(item) } else { None };
-            let sequence = self.state.issue_timestamp(context);
-            self.change_log.append_change(context.store, sequence, timestamp, key, kind, result);
-        }
-    }
-
-    /// Records that `ledger_key` has been committed with the commit timestamp `timestamp`.
-    pub(super) fn log_committed_token(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        ledger_key: &Key,
-        digest: u128,
-        timestamp: Timestamp,
-    ) {
-        if self.change_log.is_logging() {
-            let token = self.records.get_tokens().build_archived_token(
-                ledger_key,
-                digest,
-                timestamp,
-                context.clock.get_latest(),
-            );
-            self.log_token(context, &token);
-        }
-    }
-
-    /// Records the new lifetime of the token of `prepare`, if `vote` has renewed it.
-    pub(super) fn log_token_renewal(&mut self, context: &mut LeaderContext<'_>, prepare: &Prepare, vote: &Vote) {
-        if let (&Vote::AlreadyCommitted(timestamp), Some(write)) = (vote, &prepare.ledger_write) {
-            // An imported token can have a timestamp above the group's high-water mark.
-            context.clock.observe_timestamp(timestamp);
-            self.log_committed_token(context, &prepare.ledger_key, write.digest, timestamp);
-        }
-    }
-
-    fn log_token(&mut self, context: &mut LeaderContext<'_>, token: &ArchivedToken) {
-        let ChangeRecord { sequence, timestamp, key, kind, .. } = token.to_record(self.state.issue_timestamp(context));
-        self.change_log.append_change(context.store, sequence, timestamp, &key, &kind, None);
+        store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), request_id)
     }
 
     pub(super) fn try_archive_request(
@@ -112,13 +60,18 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         request: &ArchiveRequest,
     ) -> TryResult {
-        self.check_ownership(context, request.get_key(), Purpose::Access)?;
+        self.group.check_ownership(context, request.get_key(), Purpose::Access)?;
         let response = match request {
             &ArchiveRequest::Mark { epoch, archived } => {
                 self.mark_log(context, epoch, archived).map(ArchiveResponse::Mark)
             }
             &ArchiveRequest::ReadLog { after, through } => {
-                let result = self.change_log.read_records(context.store, after, through, self.config.chunk_size_bytes);
+                let result = self.group.change_log.read_records(
+                    context.store,
+                    after,
+                    through,
+                    self.group.config.chunk_size_bytes,
+                );
                 result.map(|(records, last_sequence)| ArchiveResponse::Log { records: records.into(), last_sequence })
             }
             ArchiveRequest::ReadPage { epoch, range } => {
@@ -131,10 +84,15 @@ impl PartitionLeader {
             }
             ArchiveRequest::Load(items) => self.load_items(context, items)?,
             &ArchiveRequest::ReadTokens { epoch, first_sequence } => self.join_epoch(context, epoch).then(|| {
-                let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), context.clock.get_latest());
-                let max_bytes = self.config.chunk_size_bytes;
-                let (tokens, next_sequence) =
-                    self.records.get_tokens().read_tokens(context.store, elapsed_ms, now, first_sequence, max_bytes);
+                let (elapsed_ms, now) = (self.group.state.get_elapsed_ms(context.now), context.clock.get_latest());
+                let max_bytes = self.group.config.chunk_size_bytes;
+                let (tokens, next_sequence) = self.group.records.get_tokens().read_tokens(
+                    context.store,
+                    elapsed_ms,
+                    now,
+                    first_sequence,
+                    max_bytes,
+                );
                 ArchiveResponse::Tokens { tokens, next_sequence }
             }),
             ArchiveRequest::LoadTokens { tokens, source_time, .. } => {
@@ -142,17 +100,19 @@ impl PartitionLeader {
             }
             ArchiveRequest::FinishLoad(table_ids) => {
                 let loaded_table_ids = table_ids.iter().copied().collect();
-                self.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
-                Some(ArchiveResponse::Done { map_version: self.change_log.get_map_version(context.map) })
+                self.group.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
+                Some(ArchiveResponse::Done { map_version: self.group.change_log.get_map_version(context.map) })
             }
             ArchiveRequest::Ping => Some(ArchiveResponse::Done { map_version: context.map.version }),
             ArchiveRequest::Publish { .. } | ArchiveRequest::ConfirmTables { .. } => None,
-            ArchiveRequest::IssueTimestamp => Some(ArchiveResponse::Issued(self.state.issue_timestamp(context))),
+            ArchiveRequest::IssueTimestamp => Some(ArchiveResponse::Issued(self.group.state.issue_timestamp(context))),
             ArchiveRequest::Probe if !self.pause.has_budget(context.now) => {
                 return reply_at_once(ArchiveResponse::Outdated);
             }
             ArchiveRequest::Probe => return reply_at_once(ArchiveResponse::Done { map_version: context.map.version }),
-            &ArchiveRequest::PauseWrites { pause_id } => return reply_at_once(self.pause_writes(context, pause_id)),
+            &ArchiveRequest::PauseWrites { pause_id } => {
+                return reply_at_once(self.pause.pause_writes(context, pause_id));
+            }
             &ArchiveRequest::ResumeWrites { pause_id, timestamp } => self.resume_writes(context, pause_id, timestamp),
             ArchiveRequest::PlaceRange { range, destination } => {
                 Some(self.place_range(context, range, *destination)?)
@@ -162,10 +122,25 @@ impl PartitionLeader {
         Ok((response, get_durable_barrier(context)))
     }
 
+    /// Returns `None` if the pause has already ended, or was that of another leader.
+    fn resume_writes(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        pause_id: u64,
+        timestamp: Timestamp,
+    ) -> Option<ArchiveResponse> {
+        self.group.state.raise_high_water(context, timestamp);
+        self.pause.has_id(pause_id).then(|| {
+            self.pause.end_pause(self.queues, context.now);
+            ArchiveResponse::Done { map_version: self.group.change_log.get_map_version(context.map) }
+        })
+    }
+
     /// Returns whether the group logs its changes for `epoch`.
     fn join_epoch(&mut self, context: &mut LeaderContext<'_>, epoch: TableId) -> bool {
-        self.adopt_archive_settings(context, ArchiveSettings { epoch: Some(epoch), ..ArchiveSettings::default() });
-        self.change_log.is_logging_epoch(epoch)
+        self.group
+            .adopt_archive_settings(context, ArchiveSettings { epoch: Some(epoch), ..ArchiveSettings::default() });
+        self.group.change_log.is_logging_epoch(epoch)
     }
 
     fn mark_log(
@@ -177,17 +152,17 @@ impl PartitionLeader {
         if !self.join_epoch(context, epoch) {
             return None;
         }
-        let sequence = self.state.issue_timestamp(context);
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        let (end, resolved) = self.change_log.mark_end(context.store, elapsed_ms, archived, sequence)?;
+        let sequence = self.group.state.issue_timestamp(context);
+        let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
+        let (end, resolved) = self.group.change_log.mark_end(context.store, elapsed_ms, archived, sequence)?;
         let resolved =
-            self.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
+            self.group.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
         Some(LogMark {
             end,
-            resolved: self.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
-            map_version: self.change_log.get_map_version(context.map),
-            loaded_table_ids: self.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
-            is_backlogged: self.change_log.is_backlogged(),
+            resolved: self.group.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
+            map_version: self.group.change_log.get_map_version(context.map),
+            loaded_table_ids: self.group.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
+            is_backlogged: self.group.change_log.is_backlogged(),
         })
     }
 
@@ -201,11 +176,11 @@ impl PartitionLeader {
             return Ok(None);
         }
         // An ordered put from before the backup discards an earlier put, which would then have no record.
-        if self.intents.iter().any(|intent| matches!(intent.record.state, IntentState::OrderedPut { .. })) {
+        if self.group.intents.iter().any(|intent| matches!(intent.record.state, IntentState::OrderedPut { .. })) {
             return Err(RETRY_LATER);
         }
-        let max_bytes = self.config.chunk_size_bytes;
-        let mut range = self.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
+        let max_bytes = self.group.config.chunk_size_bytes;
+        let mut range = self.group.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
         let mut items = Vec::new();
         let mut size_bytes = 0;
         let mut next_key = None;
@@ -219,7 +194,7 @@ impl PartitionLeader {
             true
         });
         range.end = next_key.or(pause_key).unwrap_or(range.end);
-        Ok(Some(BasePage { range, sequence: self.state.issue_timestamp(context), items }))
+        Ok(Some(BasePage { range, sequence: self.group.state.issue_timestamp(context), items }))
     }
 
     fn load_items(
@@ -227,21 +202,21 @@ impl PartitionLeader {
         context: &mut LeaderContext<'_>,
         items: &[(Key, Item)],
     ) -> Result<Option<ArchiveResponse>, BlockReason> {
-        let loaded_table_ids = &self.change_log.get_settings().loaded_table_ids;
+        let loaded_table_ids = &self.group.change_log.get_settings().loaded_table_ids;
         if items.first().is_none_or(|(key, _)| loaded_table_ids.contains(&TableId::from_key(key))) {
             return Ok(None);
         }
-        if context.is_storage_saturated || self.change_log.is_backlogged() {
+        if context.is_storage_saturated || self.group.change_log.is_backlogged() {
             return Err(RETRY_LATER);
         }
-        let item_count = items.iter().take_while(|(key, _)| self.tree.leaves.get(key).is_some()).count();
+        let item_count = items.iter().take_while(|(key, _)| self.group.tree.leaves.get(key).is_some()).count();
         for (key, item) in &items[..item_count] {
             match read_item(context.store, key) {
                 None => {
                     let change = Change::Put(item.clone());
-                    self.apply_change(context, key, None, &change);
+                    self.group.apply_change(context, key, None, &change);
                     // Every point that has the table's name has all of these items, whatever its timestamp is.
-                    self.log_change(context, key, Timestamp::default(), &WriteKind::Put(item.clone()), &change);
+                    self.group.log_change(context, key, Timestamp::default(), &WriteKind::Put(item.clone()), &change);
                 }
                 Some(current) if current == *item => {}
                 Some(_) => return Ok(Some(ArchiveResponse::DuplicateKey)),
@@ -256,7 +231,8 @@ impl PartitionLeader {
         tokens: &[ArchivedToken],
         source_time: Timestamp,
     ) -> Result<ArchiveResponse, BlockReason> {
-        let item_count = tokens.iter().take_while(|token| self.tree.leaves.get(&token.position).is_some()).count();
+        let item_count =
+            tokens.iter().take_while(|token| self.group.tree.leaves.get(&token.position).is_some()).count();
         let tokens = &tokens[..item_count];
         // A pending transaction with the same token would store a second record.
         let is_loaded = |key: &Key| {
@@ -266,16 +242,17 @@ impl PartitionLeader {
         };
         // A full disk counts as saturated, and gets only the few tokens that its reserve can take.
         if (context.is_storage_saturated && !context.store.is_disk_full())
-            || self.change_log.is_backlogged()
-            || self.intents.iter().any(|intent| is_loaded(&intent.record.key))
+            || self.group.change_log.is_backlogged()
+            || self.group.intents.iter().any(|intent| is_loaded(&intent.record.key))
         {
             return Err(RETRY_LATER);
         }
-        let (elapsed_ms, now) = (self.state.get_elapsed_ms(context.now), self.state.issue_timestamp(context));
+        let (elapsed_ms, now) =
+            (self.group.state.get_elapsed_ms(context.now), self.group.state.issue_timestamp(context));
         for token in tokens {
-            let token = self.records.load_token(context.store, elapsed_ms, token, source_time, now);
-            if let Some(token) = token.filter(|_| self.change_log.is_logging()) {
-                self.log_token(context, &token);
+            let token = self.group.records.load_token(context.store, elapsed_ms, token, source_time, now);
+            if let Some(token) = token.filter(|_| self.group.change_log.is_logging()) {
+                self.group.log_token(context, &token);
             }
         }
         Ok(ArchiveResponse::Loaded { item_count })
@@ -287,12 +264,12 @@ impl PartitionLeader {
         range: &KeyRange,
         destination: GroupId,
     ) -> Result<ArchiveResponse, BlockReason> {
-        if destination == self.group_id {
+        if destination == self.group.id {
             return Ok(ArchiveResponse::Placed);
         }
-        let range = self.tree.isolate_leaf(context, range);
+        let range = self.group.tree.isolate_leaf(context, range);
         // It fails while the migration of an earlier try is in progress.
-        self.start_migration(context, range, destination).ok();
+        MigrationSource::new(self.group).start_migration(context, range, destination).ok();
         Err(RETRY_LATER)
     }
 }

@@ -1,7 +1,7 @@
 //! Evaluates actions within the limits for one action and for one turn.
 
 use super::BlockReason;
-use crate::leader::PartitionLeader;
+use crate::versions::ChangeTracker;
 use coppicedb_model::{CHEAP_EVALUATION_BYTES, Change, EvaluationBudget, Item, MAX_EVALUATION_BYTES, WriteFailure};
 use coppicedb_protocol::{ItemWrite, MonotonicTime, WriteRejection};
 use smallvec::SmallVec;
@@ -14,19 +14,6 @@ pub(crate) struct TurnBudget {
     /// Identifies the turn.
     turn_time: MonotonicTime,
     budget: EvaluationBudget,
-}
-
-impl TurnBudget {
-    /// Succeeds if work of `cost_bytes` can run in the turn at `now`. The first of a turn always can.
-    pub(super) fn reserve_work(&mut self, now: MonotonicTime, cost_bytes: usize) -> Result<(), BlockReason> {
-        if cost_bytes <= CHEAP_EVALUATION_BYTES {
-            return Ok(());
-        }
-        if self.turn_time != now {
-            *self = Self { turn_time: now, ..Self::default() };
-        }
-        self.budget.spend_bytes(cost_bytes.min(MAX_EVALUATION_BYTES)).map_err(|_| BlockReason::FullTurn)
-    }
 }
 
 /// The larger of an item's sizes before and after an action.
@@ -57,7 +44,18 @@ fn create_rejection(write: &ItemWrite, current: Option<&Item>, failure: WriteFai
     WriteRejection { failure, item: current.filter(|_| write.returned_items.old_on_failure).cloned() }
 }
 
-impl PartitionLeader {
+impl TurnBudget {
+    /// Succeeds if work of `cost_bytes` can run in the turn at `now`. The first of a turn always can.
+    pub(super) fn reserve_work(&mut self, now: MonotonicTime, cost_bytes: usize) -> Result<(), BlockReason> {
+        if cost_bytes <= CHEAP_EVALUATION_BYTES {
+            return Ok(());
+        }
+        if self.turn_time != now {
+            *self = Self { turn_time: now, ..Self::default() };
+        }
+        self.budget.spend_bytes(cost_bytes.min(MAX_EVALUATION_BYTES)).map_err(|_| BlockReason::FullTurn)
+    }
+
     /// Evaluates `write` on the item's `current` value, or rejects it if that costs more than one action may.
     pub(super) fn evaluate_write(
         &mut self,
@@ -68,7 +66,7 @@ impl PartitionLeader {
         let cost_bytes = write.action.estimate_cost(current);
         let result = match EvaluationBudget::default().spend_bytes(cost_bytes) {
             Ok(()) => {
-                self.request_budget.reserve_work(now, cost_bytes)?;
+                self.reserve_work(now, cost_bytes)?;
                 write.action.evaluate(current)
             }
             Err(error) => Err(WriteFailure::Invalid(error.to_string())),
@@ -81,13 +79,13 @@ impl PartitionLeader {
     pub(super) fn evaluate_prepare(
         &mut self,
         now: MonotonicTime,
+        changes: &ChangeTracker,
         writes: &[ItemWrite],
         current_items: &[Option<Item>],
         saved_results: &mut SavedResults,
     ) -> Result<PrepareEvaluation, BlockReason> {
         saved_results.retain(|&index, &mut (change_count, _)| {
-            !self.changes.has_imported_since(change_count)
-                && self.changes.is_unchanged_since(&writes[index].key, change_count)
+            !changes.has_imported_since(change_count) && changes.is_unchanged_since(&writes[index].key, change_count)
         });
         let pairs = writes.iter().zip(current_items.iter().map(Option::as_ref)).enumerate();
         let mut cheap_cost_bytes = 0;
@@ -101,10 +99,10 @@ impl PartitionLeader {
             } else {
                 let result = self.evaluate_write(now, write, current)?.map_err(|rejection| rejection.failure);
                 let result = result.map(|change| PeakItemSize::from_change(current, &change));
-                saved_results.insert(index, (self.changes.get_change_count(), result));
+                saved_results.insert(index, (changes.get_change_count(), result));
             }
         }
-        self.request_budget.reserve_work(now, cheap_cost_bytes)?;
+        self.reserve_work(now, cheap_cost_bytes)?;
         let results = pairs.map(|(index, (write, current))| {
             let result = match saved_results.get(&index) {
                 Some((_, result)) => result.clone(),

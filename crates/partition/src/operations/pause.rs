@@ -5,8 +5,8 @@
 //! No sender can make it last beyond `MAX_WRITE_PAUSE`, start more than one in `MIN_PAUSE_INTERVAL`, or pause a leader
 //! for over 0.8% of any 60 s.
 
-use crate::leader::PartitionLeader;
-use coppicedb_protocol::{ArchiveResponse, LeaderContext, MAX_WRITE_PAUSE, MonotonicTime, RequestId, Timestamp};
+use crate::queue::Queues;
+use coppicedb_protocol::{ArchiveResponse, LeaderContext, MAX_WRITE_PAUSE, MonotonicTime, RequestId};
 use std::time::Duration;
 
 const MIN_PAUSE_INTERVAL: Duration = Duration::from_millis(500);
@@ -43,45 +43,29 @@ impl WritePause {
         }
     }
 
-    fn has_id(&self, pause_id: u64) -> bool {
+    pub(super) fn has_id(&self, pause_id: u64) -> bool {
         self.current.is_some_and(|(id, _)| id == pause_id)
     }
-}
 
-impl PartitionLeader {
     pub(super) fn pause_writes(&mut self, context: &mut LeaderContext<'_>, pause_id: u64) -> ArchiveResponse {
-        if context.now >= self.pause.next_start && self.pause.has_budget(context.now) {
-            self.pause.current = Some((pause_id, context.now));
-            self.pause.next_start = context.now + MIN_PAUSE_INTERVAL;
+        if context.now >= self.next_start && self.has_budget(context.now) {
+            self.current = Some((pause_id, context.now));
+            self.next_start = context.now + MIN_PAUSE_INTERVAL;
         }
-        match self.pause.has_id(pause_id) {
+        match self.has_id(pause_id) {
             true => ArchiveResponse::Paused(context.clock.get_latest()),
             false => ArchiveResponse::Outdated,
         }
     }
 
-    /// Returns `None` if the pause has already ended, or was that of another leader.
-    pub(super) fn resume_writes(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        pause_id: u64,
-        timestamp: Timestamp,
-    ) -> Option<ArchiveResponse> {
-        self.state.raise_high_water(context, timestamp);
-        self.pause.has_id(pause_id).then(|| {
-            self.end_pause(context.now);
-            ArchiveResponse::Done { map_version: self.change_log.get_map_version(context.map) }
-        })
-    }
-
-    pub(crate) fn expire_pause(&mut self, now: MonotonicTime) {
-        if self.pause.get_timeout().is_some_and(|timeout| now >= timeout) {
-            self.end_pause(now);
+    pub(crate) fn expire_pause(&mut self, queues: &mut Queues, now: MonotonicTime) {
+        if self.get_timeout().is_some_and(|timeout| now >= timeout) {
+            self.end_pause(queues, now);
         }
     }
 
-    fn end_pause(&mut self, now: MonotonicTime) {
-        self.pause.charge_pause(now);
-        self.queues.deferred_writes.extend(self.pause.request_ids.drain(..));
+    pub(super) fn end_pause(&mut self, queues: &mut Queues, now: MonotonicTime) {
+        self.charge_pause(now);
+        queues.deferred_writes.extend(self.request_ids.drain(..));
     }
 }

@@ -3,10 +3,13 @@
 //! Invariant: a prepare logs an intent for every key or for none, and it holds nothing in this group while it waits.
 //! Any vote but yes is final although it is not logged, because a prepare that was executed is never sent again.
 
+use super::evaluation::TurnBudget;
 use super::evaluation::{PeakItemSize, SavedResults};
+use super::read::create_read_lock;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::group::Group;
 use crate::intents::{IntentRecord, IntentState};
-use crate::leader::PartitionLeader;
+use crate::queue::Queues;
 use crate::shape::Access;
 use crate::tree::Usage;
 use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
@@ -43,7 +46,18 @@ fn reject_oversized_updates(
     }
 }
 
-impl PartitionLeader {
+/// Executes one try of a prepare.
+pub(super) struct Preparer<'a> {
+    group: &'a mut Group,
+    queues: &'a mut Queues,
+    budget: &'a mut TurnBudget,
+}
+
+impl<'a> Preparer<'a> {
+    pub(super) fn new(group: &'a mut Group, queues: &'a mut Queues, budget: &'a mut TurnBudget) -> Self {
+        Self { group, queues, budget }
+    }
+
     pub(super) fn try_prepare(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -51,36 +65,38 @@ impl PartitionLeader {
         prepare: &mut Prepare,
         saved_results: &mut SavedResults,
     ) -> TryResult {
-        self.check_ownership(context, prepare.iterate_keys(), Purpose::Access)?;
-        if prepare.attempt.time <= self.state.get_attempt_floor()
-            || self.records.is_fenced(context.store, prepare.attempt)
+        self.group.check_ownership(context, prepare.iterate_keys(), Purpose::Access)?;
+        if prepare.attempt.time <= self.group.state.get_attempt_floor()
+            || self.group.records.is_fenced(context.store, prepare.attempt)
             // Waiting instead could deadlock, since the intents that must end can wait for this attempt elsewhere.
-            || prepare.iterate_keys().any(|key| self.migrations.is_draining_intents(key, context.now))
+            || prepare.iterate_keys().any(|key| self.group.migrations.is_draining_intents(key, context.now))
         {
             return Ok(CONFLICT);
         }
-        if prepare.writes.iter().any(|write| self.migrations.is_throttled(&write.key, context.now)) {
+        if prepare.writes.iter().any(|write| self.group.migrations.is_throttled(&write.key, context.now)) {
             return Err(BlockReason::Throttle);
         }
-        let elapsed_ms = self.state.get_elapsed_ms(context.now);
-        if let Some(vote) = self.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.intents.locks) {
-            self.log_token_renewal(context, prepare, &vote);
+        let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
+        if let Some(vote) =
+            self.group.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.group.intents.locks)
+        {
+            self.group.log_token_renewal(context, prepare, &vote);
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
         // The commit of such an intent can wait for a data key without a quorum, and starts the token's lifetime.
         if let Some(write) = &prepare.ledger_write
-            && let Some((digest, timestamp)) = self.intents.find_verdict(&prepare.ledger_key)
+            && let Some((digest, timestamp)) = self.group.intents.find_verdict(&prepare.ledger_key)
         {
             let vote = if digest == write.digest { Vote::AlreadyCommitted(timestamp) } else { Vote::TokenMismatch };
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));
         }
-        if let Some(vote) = self.records.check_token_fence(context.store, elapsed_ms, prepare) {
+        if let Some(vote) = self.group.records.check_token_fence(context.store, elapsed_ms, prepare) {
             // Like a conflict, this vote only ends the attempt.
             return Ok((GroupResponse::Vote(vote), Barrier::commit_through(0)));
         }
-        let rule = self.config.conflict_rule;
+        let rule = self.group.config.conflict_rule;
         if !rule.raises_timestamps
-            && prepare.iterate_keys().any(|key| prepare.attempt.time <= self.changes.get_write_timestamp(key))
+            && prepare.iterate_keys().any(|key| prepare.attempt.time <= self.group.changes.get_write_timestamp(key))
         {
             return Ok(CONFLICT);
         }
@@ -92,8 +108,13 @@ impl PartitionLeader {
         self.check_estimated_updates(prepare).map_err(BlockReason::Refusal)?;
         let current_items: SmallVec<[_; 4]> =
             prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
-        let (mut rejections, item_sizes) =
-            self.evaluate_prepare(context.now, &prepare.writes, &current_items, saved_results)?;
+        let (mut rejections, item_sizes) = self.budget.evaluate_prepare(
+            context.now,
+            &self.group.changes,
+            &prepare.writes,
+            &current_items,
+            saved_results,
+        )?;
         reject_oversized_updates(&prepare.writes, &item_sizes, &mut rejections);
         let is_fence = prepare.ledger_write.as_ref().is_some_and(LedgerWrite::is_fence);
         // After a failed read, an item can differ from the one for which its escrow was checked.
@@ -109,21 +130,21 @@ impl PartitionLeader {
         }
 
         for key in prepare.iterate_keys() {
-            self.record_access(context, key, Access::Write);
+            self.group.record_access(context, key, Access::Write);
             if let Some(timeout) = prepare.read_lock_timeout.filter(|_| is_rejected) {
-                self.take_read_lock(context, key, prepare.priority, timeout);
+                self.queues.add_read_lock(key, create_read_lock(self.group, context.now, prepare.priority, timeout));
             }
         }
-        self.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
-        self.records.fence_earlier_calls(context.store, elapsed_ms, prepare);
+        self.group.records.fence_earlier_tries(context.store, elapsed_ms, prepare);
+        self.group.records.fence_earlier_calls(context.store, elapsed_ms, prepare);
         let vote = if is_rejected {
             let mut rejections = rejections.into_vec();
             limit_returned_items(&mut rejections);
             // The vote's own barrier covers everything that it has read.
-            Vote::No(rejections, self.create_version(context, 0))
+            Vote::No(rejections, self.group.create_version(context, 0))
         } else {
             for (write, size) in prepare.writes.iter().zip(&item_sizes) {
-                self.migrations.charge_write(&write.key, size.encoded_bytes, context.now);
+                self.group.migrations.charge_write(&write.key, size.encoded_bytes, context.now);
             }
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };
@@ -132,11 +153,11 @@ impl PartitionLeader {
 
     /// Refuses instead of waiting, since the attempts that must end first can wait for this one in another group.
     fn check_update_limit(&self, measure_bytes: impl FnOnce() -> usize) -> Result<(), GroupError> {
-        let max_bytes = self.config.max_pending_update_bytes;
-        let Some(used_bytes) = self.intents.pending_updates.find_excess(max_bytes, measure_bytes) else {
+        let max_bytes = self.group.config.max_pending_update_bytes;
+        let Some(used_bytes) = self.group.intents.pending_updates.find_excess(max_bytes, measure_bytes) else {
             return Ok(());
         };
-        let overload = Overload::new(Limit::PendingUpdates, Some(self.group_id), used_bytes as u64, max_bytes as u64);
+        let overload = Overload::new(Limit::PendingUpdates, Some(self.group.id), used_bytes as u64, max_bytes as u64);
         Err(GroupError::Overloaded(overload))
     }
 
@@ -144,7 +165,7 @@ impl PartitionLeader {
     pub(super) fn check_estimated_updates(&self, prepare: &Prepare) -> Result<(), GroupError> {
         self.check_update_limit(|| {
             let updates = prepare.writes.iter().filter(|write| is_update(write));
-            let usages = updates.filter_map(|write| Some(self.tree.leaves.get(&write.key)?.1.record.shape.usage));
+            let usages = updates.filter_map(|write| Some(self.group.tree.leaves.get(&write.key)?.1.record.shape.usage));
             usages.map(|usage| (usage.get_size_bytes() / usage.item_count.max(1) as u64) as usize).sum()
         })
     }
@@ -158,7 +179,7 @@ impl PartitionLeader {
         let updates = prepare.writes.iter().zip(item_sizes).filter(|(write, _)| is_update(write));
         let size_bytes = updates.map(|(_, size)| size.encoded_bytes).sum();
         self.check_update_limit(|| size_bytes)?;
-        self.intents.pending_updates.add_prepare(prepare.attempt, size_bytes, now);
+        self.group.intents.pending_updates.add_prepare(prepare.attempt, size_bytes, now);
         Ok(())
     }
 
@@ -167,7 +188,7 @@ impl PartitionLeader {
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, request_id)
-                || (self.intents.locks.is_locked(key)
+                || (self.group.intents.locks.is_locked(key)
                     && !write.is_some_and(|write| self.can_join_holders(store, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
@@ -176,11 +197,11 @@ impl PartitionLeader {
     fn can_join_holders(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
         match write.action.kind {
             // A put that supersedes another would leave no record of it, and a restore with half of its transaction.
-            WriteKind::Put(_) if self.change_log.is_logging() => false,
+            WriteKind::Put(_) if self.group.change_log.is_logging() => false,
             WriteKind::Put(_) => {
-                self.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
+                self.group.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
             }
-            _ => self.can_share_item(store, write),
+            _ => self.group.can_share_item(store, write),
         }
     }
 
@@ -194,7 +215,7 @@ impl PartitionLeader {
         let is_blocked_put =
             |write: &ItemWrite| matches!(write.action.kind, WriteKind::Put(_)) && blocking_keys.contains(&write.key);
         if let GroupRequest::Prepare(Prepare { attempt, writes, .. }) = &operation.request
-            && self.config.conflict_rule.shares_commuting_updates
+            && self.group.config.conflict_rule.shares_commuting_updates
             && !operation.has_asked_votes
             && writes.iter().any(is_blocked_put)
         {
@@ -212,7 +233,7 @@ impl PartitionLeader {
         timestamp: Timestamp,
     ) {
         context.clock.observe_timestamp(timestamp);
-        if self.intents.mark_fully_prepared(attempt, keys) {
+        if self.group.intents.mark_fully_prepared(attempt, keys) {
             return keys.iter().for_each(|key| self.queues.mark_changed(key));
         }
         for request_id in self.queues.list_prepares(attempt) {
@@ -230,15 +251,15 @@ impl PartitionLeader {
         current_items: &[Option<Item>],
     ) -> Timestamp {
         context.clock.observe_timestamp(prepare.attempt.time);
-        let vote = self.state.issue_timestamp(context);
-        self.intents.save_epoch_once(context);
+        let vote = self.group.state.issue_timestamp(context);
+        self.group.intents.save_epoch_once(context);
         let Prepare { attempt, priority, ref ledger_key, .. } = *prepare;
         let build_record =
             |key, state| IntentRecord { key, attempt, priority, ledger_key: ledger_key.clone(), vote, state };
         for (write, current) in prepare.writes.drain(..).zip(current_items) {
             let ItemWrite { key, action, .. } = write;
-            self.changes.record_change(&key, attempt.time);
-            let is_locked = self.intents.locks.is_locked(&key);
+            self.group.changes.record_change(&key, attempt.time);
+            let is_locked = self.group.intents.locks.is_locked(&key);
             let (state, staged_item) = match action.kind {
                 WriteKind::Put(item) => {
                     context.counters.ordered_put_count += u64::from(is_locked);
@@ -255,17 +276,17 @@ impl PartitionLeader {
                 _ => {
                     if is_locked {
                         context.counters.shared_write_count += 1;
-                        self.intents.locks.reserve_share(&key, &action, current.as_ref());
+                        self.group.intents.locks.reserve_share(&key, &action, current.as_ref());
                     }
                     (IntentState::Action(action), None)
                 }
             };
-            self.intents.add_intent(context.store, context.now, build_record(key, state), staged_item);
+            self.group.intents.add_intent(context.store, context.now, build_record(key, state), staged_item);
         }
         if let Some(LedgerWrite { digest, keys, .. }) = prepare.ledger_write.take() {
-            self.changes.record_change(ledger_key, attempt.time);
+            self.group.changes.record_change(ledger_key, attempt.time);
             let record = build_record(ledger_key.clone(), IntentState::Ledger { digest, keys, verdict: None });
-            self.intents.add_intent(context.store, context.now, record, None);
+            self.group.intents.add_intent(context.store, context.now, record, None);
         }
         vote
     }

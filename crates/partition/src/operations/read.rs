@@ -4,8 +4,9 @@
 //! be acknowledged. Its barrier includes the entry that ended the intent.
 
 use super::{BlockReason, Purpose, TryResult, read_item};
+use crate::group::Group;
 use crate::layout::ITEMS;
-use crate::leader::PartitionLeader;
+use crate::queue::Queues;
 use crate::queue::ReadLock;
 use crate::shape::Access;
 use bytes::BytesMut;
@@ -51,28 +52,27 @@ fn stop_before_key(range: &mut KeyRange, key: Option<&Key>, direction: Direction
     }
 }
 
-impl PartitionLeader {
+/// Returns a read lock that lasts for `timeout`, or for the configured minimum.
+pub(super) fn create_read_lock(group: &Group, now: MonotonicTime, priority: AttemptId, timeout: Duration) -> ReadLock {
+    let expires_at = now + timeout.max(group.config.read_lock_timeout);
+    ReadLock { priority, change_count: group.changes.get_change_count(), expires_at }
+}
+
+/// Executes one try of a read, a validation or a scan.
+pub(super) struct Reader<'a> {
+    group: &'a mut Group,
+    queues: &'a mut Queues,
+}
+
+impl<'a> Reader<'a> {
+    pub(super) fn new(group: &'a mut Group, queues: &'a mut Queues) -> Self {
+        Self { group, queues }
+    }
+
     /// Returns the entry that must be committed before the items that were just read can leave: the latest that has
     /// written them, unlocked them (`unlock_index`) or made the group their owner.
     fn take_read_dependency(&self, context: &mut LeaderContext<'_>, unlock_index: LogIndex) -> LogIndex {
-        context.store.take_read_dependency().max(self.ownership_index).max(unlock_index)
-    }
-
-    pub(super) fn create_version(&self, context: &LeaderContext<'_>, dependency_index: LogIndex) -> ReadVersion {
-        let change_count = self.changes.get_change_count();
-        ReadVersion { group_id: self.group_id, term: context.store.get_term(), change_count, dependency_index }
-    }
-
-    pub(super) fn take_read_lock(
-        &mut self,
-        context: &LeaderContext<'_>,
-        key: &Key,
-        priority: AttemptId,
-        timeout: Duration,
-    ) {
-        let expires_at = context.now + timeout.max(self.config.read_lock_timeout);
-        self.queues
-            .add_read_lock(key, ReadLock { priority, change_count: self.changes.get_change_count(), expires_at });
+        context.store.take_read_dependency().max(self.group.ownership_index).max(unlock_index)
     }
 
     pub(super) fn try_read(
@@ -83,10 +83,10 @@ impl PartitionLeader {
         mode: ReadMode,
         priority: AttemptId,
     ) -> TryResult {
-        self.check_ownership(context, keys, Purpose::Access)?;
+        self.group.check_ownership(context, keys, Purpose::Access)?;
         let is_locking = matches!(mode, ReadMode::Locking(_));
         let is_blocked = |key: &&Key| {
-            self.intents.locks.is_locked(key)
+            self.group.intents.locks.is_locked(key)
                 || (is_locking && self.queues.has_earlier_waiter(key, priority, request_id))
         };
         let blocking_keys: Keys = keys.iter().filter(is_blocked).cloned().collect();
@@ -95,14 +95,14 @@ impl PartitionLeader {
         }
         let items = keys.iter().map(|key| read_item(context.store, key)).collect();
         for key in keys {
-            self.record_access(context, key, Access::Read);
+            self.group.record_access(context, key, Access::Read);
             if let ReadMode::Locking(timeout) = mode {
-                self.take_read_lock(context, key, priority, timeout);
+                self.queues.add_read_lock(key, create_read_lock(self.group, context.now, priority, timeout));
             }
         }
-        let dependency_index = self.take_read_dependency(context, self.intents.unlocks.get_index_of_keys(keys));
-        self.intents.unlocks.audit_read(dependency_index, |key| keys.contains(key));
-        let version = self.create_version(context, dependency_index);
+        let dependency_index = self.take_read_dependency(context, self.group.intents.unlocks.get_index_of_keys(keys));
+        self.group.intents.unlocks.audit_read(dependency_index, |key| keys.contains(key));
+        let version = self.group.create_version(context, dependency_index);
         // The validation of a tentative read confirms the same term and commits what it has read.
         let barrier = match mode {
             ReadMode::Complete => Barrier::confirm_after(version.dependency_index),
@@ -118,43 +118,19 @@ impl PartitionLeader {
         version: ReadVersion,
         priority: AttemptId,
     ) -> TryResult {
-        let is_valid = (version.group_id, version.term) == (self.group_id, context.store.get_term())
-            && self.check_ownership(context, keys, Purpose::Access).is_ok()
-            && !self.changes.has_imported_since(version.change_count)
+        let is_valid = (version.group_id, version.term) == (self.group.id, context.store.get_term())
+            && self.group.check_ownership(context, keys, Purpose::Access).is_ok()
+            && !self.group.changes.has_imported_since(version.change_count)
             && keys.iter().all(|key| {
-                self.changes.is_unchanged_since(key, version.change_count)
+                self.group.changes.is_unchanged_since(key, version.change_count)
                     || self.queues.is_read_locked_since(key, priority, version.change_count)
             });
         for key in keys {
             self.queues.remove_read_lock(key, priority);
         }
-        let dependency_index = version.dependency_index.max(self.ownership_index);
+        let dependency_index = version.dependency_index.max(self.group.ownership_index);
         let barrier = if is_valid { Barrier::confirm_after(dependency_index) } else { Barrier::default() };
         Ok((GroupResponse::Validated(is_valid), barrier))
-    }
-
-    /// Returns the part of `request.range` that the group owns contiguously from the first key in scan order.
-    pub(super) fn find_owned_range(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        request: &ScanRequest,
-    ) -> Result<KeyRange, BlockReason> {
-        let range = &request.range;
-        let first_key = match request.direction {
-            Direction::Forward => range.start.clone(),
-            Direction::Backward => self.tree.get_key_before(range),
-        };
-        self.check_ownership(context, [&first_key], Purpose::Access)?;
-        let mut owned = KeyRange { start: first_key.clone(), end: first_key };
-        while let Some((leaf_range, _)) = self.tree.leaves.get(&owned.end).filter(|_| owned.end < range.end) {
-            owned.end = leaf_range.end.clone();
-        }
-        while let Some((leaf_range, _)) =
-            self.tree.leaves.get_before(&owned.start).filter(|_| owned.start > range.start)
-        {
-            owned.start = leaf_range.start.clone();
-        }
-        Ok(owned.intersect(range))
     }
 
     /// Adds to `progress` and shrinks `request` by what it has read, so that a later try continues from there.
@@ -167,8 +143,8 @@ impl PartitionLeader {
         let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency } = *progress;
         let mut is_limit_reached = false;
         if !request.range.is_empty() {
-            let mut readable = self.find_owned_range(context, request)?;
-            let locked_key = self.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);
+            let mut readable = self.group.find_owned_range(context, request)?;
+            let locked_key = self.group.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
             let mut first_key = None;
             let mut paused_key = None;
@@ -178,7 +154,7 @@ impl PartitionLeader {
                 let mut chunk = BytesMut::new();
                 work_limit_key = context.store.scan_step(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
-                    if step_bytes >= self.config.chunk_size_bytes {
+                    if step_bytes >= self.group.config.chunk_size_bytes {
                         paused_key = Some(Key::copy_from_slice(key));
                         return false;
                     }
@@ -203,11 +179,11 @@ impl PartitionLeader {
             // A Query that finds nothing still loads its hash key. The start of a Scan has no hash key.
             let is_empty_query = items.is_empty() && !readable.is_empty() && readable.start.len() > POSITION_BYTES;
             if let Some(key) = first_key.as_ref().or(is_empty_query.then_some(&readable.start)) {
-                self.record_access(context, key, Access::Read);
+                self.group.record_access(context, key, Access::Read);
             }
-            let unlock_index = self.intents.unlocks.get_index_of_range(&readable);
+            let unlock_index = self.group.intents.unlocks.get_index_of_range(&readable);
             *read_dependency = self.take_read_dependency(context, unlock_index).max(*read_dependency);
-            self.intents.unlocks.audit_read(*read_dependency, |key| readable.contains(key));
+            self.group.intents.unlocks.audit_read(*read_dependency, |key| readable.contains(key));
             match request.direction {
                 Direction::Forward => request.range.start = readable.end,
                 Direction::Backward => request.range.end = readable.start,
@@ -225,6 +201,6 @@ impl PartitionLeader {
         }
         let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());
         let page = GroupResponse::Page { items: std::mem::take(items), is_limit_reached, remainder };
-        Ok((page, Barrier::confirm_after(self.ownership_index.max(*read_dependency))))
+        Ok((page, Barrier::confirm_after(self.group.ownership_index.max(*read_dependency))))
     }
 }

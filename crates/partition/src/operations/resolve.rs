@@ -4,9 +4,11 @@
 //! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor. "Prepared" is
 //! answered only after logging that the intent was probed, and such an intent is never revoked.
 
+use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
+use crate::group::Group;
 use crate::intents::{Intent, IntentRecord, IntentState};
-use crate::leader::PartitionLeader;
+use crate::queue::Queues;
 use crate::tree::Usage;
 use coppicedb_model::{Change, Item, Key, WriteKind};
 use coppicedb_protocol::{
@@ -21,11 +23,16 @@ const BLOCKING_DELAY_DIVISOR: u32 = 4;
 /// One turn requests the recovery of at most this many intents and markers.
 const MAX_RECOVERED_INTENT_COUNT: usize = 4_096;
 
-impl PartitionLeader {
-    /// Starts to load the intents of `attempt` and the locks of `keys` into the processor's cache.
-    pub fn preload_intents(&self, attempt: AttemptId, keys: &[Key]) {
-        self.intents.preload_attempt(attempt);
-        keys.iter().for_each(|key| self.intents.locks.preload_lock(key));
+/// Ends the intents of transactions, and answers their recovery.
+pub(super) struct Resolver<'a> {
+    group: &'a mut Group,
+    queues: &'a mut Queues,
+    commit_budget: &'a mut TurnBudget,
+}
+
+impl<'a> Resolver<'a> {
+    pub(super) fn new(group: &'a mut Group, queues: &'a mut Queues, commit_budget: &'a mut TurnBudget) -> Self {
+        Self { group, queues, commit_budget }
     }
 
     pub(super) fn try_commit(
@@ -35,15 +42,16 @@ impl PartitionLeader {
         keys: &Keys,
         timestamp: Timestamp,
     ) -> TryResult {
-        self.check_ownership(context, keys, Purpose::Resolution)?;
-        self.state.raise_high_water(context, timestamp);
+        self.group.check_ownership(context, keys, Purpose::Resolution)?;
+        self.group.state.raise_high_water(context, timestamp);
         for key in keys {
             // An update logs its whole item, so a transaction can need several entries. The other keys stay locked.
-            if context.store.is_batch_full() && self.intents.locks.is_locked(key) {
+            if context.store.is_batch_full() && self.group.intents.locks.is_locked(key) {
                 return Err(BlockReason::FullBatch);
             }
             let mut current = None;
-            if let Some(IntentRecord { state: IntentState::Action(action), .. }) = self.intents.get_intent(attempt, key)
+            if let Some(IntentRecord { state: IntentState::Action(action), .. }) =
+                self.group.intents.get_intent(attempt, key)
             {
                 current = read_item(context.store, key);
                 self.commit_budget.reserve_work(context.now, action.estimate_cost(current.as_ref()))?;
@@ -63,25 +71,25 @@ impl PartitionLeader {
         timestamp: Timestamp,
         current: Option<Item>,
     ) {
-        let Some(&IntentRecord { ref state, vote, .. }) = self.intents.get_intent(attempt, key) else { return };
+        let Some(&IntentRecord { ref state, vote, .. }) = self.group.intents.get_intent(attempt, key) else { return };
         if let IntentState::Ledger { digest, .. } = *state {
-            self.intents.finish_intent(context, attempt, key);
-            let elapsed_ms = self.state.get_elapsed_ms(context.now);
-            self.records.add_token(context.store, elapsed_ms, attempt, key, digest, timestamp);
-            self.log_committed_token(context, key, digest, timestamp);
+            self.group.intents.finish_intent(context, attempt, key);
+            let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
+            self.group.records.add_token(context.store, elapsed_ms, attempt, key, digest, timestamp);
+            self.group.log_committed_token(context, key, digest, timestamp);
             return self.queues.mark_changed(key);
         }
-        let Some((state, staged_item)) = self.intents.commit_intent(context, attempt, key) else {
+        let Some((state, staged_item)) = self.group.intents.commit_intent(context, attempt, key) else {
             return;
         };
         let is_put = !matches!(state, IntentState::Action(_));
         let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
         match state {
-            IntentState::StagedPut { old, new } => self.write_item(context, key, move_item, old, new),
+            IntentState::StagedPut { old, new } => self.group.write_item(context, key, move_item, old, new),
             IntentState::OrderedPut { new } => {
-                context.counters.superseded_put_count += self.intents.supersede_puts(context.store, key, vote);
+                context.counters.superseded_put_count += self.group.intents.supersede_puts(context.store, key, vote);
                 let old = Usage::from_item(read_item(context.store, key).as_ref());
-                self.write_item(context, key, move_item, old, new);
+                self.group.write_item(context, key, move_item, old, new);
             }
             IntentState::Action(action) => {
                 debug_assert!(
@@ -91,8 +99,8 @@ impl PartitionLeader {
                 );
                 match action.kind.apply(current.as_ref()) {
                     Ok(change) => {
-                        self.apply_change(context, key, current.as_ref(), &change);
-                        self.log_change(context, key, timestamp, &action.kind, &change);
+                        self.group.apply_change(context, key, current.as_ref(), &change);
+                        self.group.log_change(context, key, timestamp, &action.kind, &change);
                     }
                     Err(failure) => assert!(context.store.has_failed(), "a prepared action has failure={failure:?}"),
                 }
@@ -100,17 +108,17 @@ impl PartitionLeader {
             IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
         }
         if is_put
-            && self.change_log.is_logging()
+            && self.group.change_log.is_logging()
             && let Some(item) = read_item(context.store, key)
         {
-            self.log_change(context, key, timestamp, &WriteKind::Put(item.clone()), &Change::Put(item));
+            self.group.log_change(context, key, timestamp, &WriteKind::Put(item.clone()), &Change::Put(item));
         }
         self.queues.mark_changed(key);
     }
 
     fn refuse_prepares(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId) {
         for request_id in self.queues.list_prepares(attempt) {
-            self.refuse_waiter(context, request_id, GroupError::Contended);
+            self.queues.refuse_waiter(context, request_id, GroupError::Contended);
         }
     }
 
@@ -121,7 +129,7 @@ impl PartitionLeader {
         keys: &Keys,
     ) -> TryResult {
         self.refuse_prepares(context, attempt);
-        self.check_ownership(context, keys, Purpose::Resolution)?;
+        self.group.check_ownership(context, keys, Purpose::Resolution)?;
         Ok((GroupResponse::Done, Barrier::default()))
     }
 
@@ -133,7 +141,7 @@ impl PartitionLeader {
     ) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
         self.fence_missing_prepare(context, attempt, keys);
-        self.intents.release_markers(attempt);
+        self.group.intents.release_markers(attempt);
         for key in keys {
             self.release_intent(context, attempt, key);
         }
@@ -145,7 +153,7 @@ impl PartitionLeader {
         self.try_withdraw(context, attempt, keys)?;
         self.fence_missing_prepare(context, attempt, keys);
         for key in keys {
-            if self.intents.is_revocable(attempt, key) {
+            if self.group.intents.is_revocable(attempt, key) {
                 self.release_intent(context, attempt, key);
             }
         }
@@ -157,15 +165,15 @@ impl PartitionLeader {
     fn fence_missing_prepare(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) {
         // A full group refuses that prepare too, and must keep its log space for elections.
         if !context.store.is_disk_full()
-            && let Some(key) = keys.iter().find(|key| self.intents.get_intent(attempt, key).is_none())
-            && !self.records.is_fenced(context.store, attempt)
+            && let Some(key) = keys.iter().find(|key| self.group.intents.get_intent(attempt, key).is_none())
+            && !self.group.records.is_fenced(context.store, attempt)
         {
             self.fence_attempt(context, attempt, key);
         }
     }
 
     fn release_intent(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
-        if self.intents.finish_intent(context, attempt, key) {
+        if self.group.intents.finish_intent(context, attempt, key) {
             self.queues.mark_changed(key);
         }
     }
@@ -174,21 +182,21 @@ impl PartitionLeader {
     fn fence_attempt(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, key: &Key) {
         context.counters.fence_count += 1;
         context.clock.observe_timestamp(attempt.time);
-        self.records.add_fence(context.store, self.state.get_elapsed_ms(context.now), attempt, key);
+        self.group.records.add_fence(context.store, self.group.state.get_elapsed_ms(context.now), attempt, key);
         self.refuse_prepares(context, attempt);
     }
 
     pub(super) fn try_probe(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) -> TryResult {
-        self.check_ownership(context, keys, Purpose::Resolution)?;
+        self.group.check_ownership(context, keys, Purpose::Resolution)?;
         let mut highest_vote = Some(Timestamp::default());
         for key in keys {
-            let Some(intent) = self.intents.get_intent(attempt, key) else {
+            let Some(intent) = self.group.intents.get_intent(attempt, key) else {
                 self.fence_attempt(context, attempt, key);
                 highest_vote = None;
                 break;
             };
             highest_vote = highest_vote.max(Some(intent.vote));
-            self.intents.mark_probed(context.store, attempt, key);
+            self.group.intents.mark_probed(context.store, attempt, key);
         }
         Ok((GroupResponse::Probed(highest_vote), get_durable_barrier(context)))
     }
@@ -200,7 +208,7 @@ impl PartitionLeader {
         ledger_key: &Key,
         proposal: Option<Verdict>,
     ) -> TryResult {
-        self.check_ownership(context, [ledger_key], Purpose::Resolution)?;
+        self.group.check_ownership(context, [ledger_key], Purpose::Resolution)?;
         let status = self.decide_attempt(context, attempt, ledger_key, proposal);
         Ok((GroupResponse::Status(status), get_durable_barrier(context)))
     }
@@ -212,7 +220,7 @@ impl PartitionLeader {
         ledger_key: &Key,
         proposal: Option<Verdict>,
     ) -> AttemptStatus {
-        if let Some(intent) = self.intents.get_intent(attempt, ledger_key)
+        if let Some(intent) = self.group.intents.get_intent(attempt, ledger_key)
             && let IntentState::Ledger { keys, verdict, .. } = &intent.state
         {
             let keys = keys.clone();
@@ -220,17 +228,17 @@ impl PartitionLeader {
                 (Some(timestamp), _) => return AttemptStatus::Committing { timestamp, keys },
                 (None, None) => return AttemptStatus::Undecided { keys },
                 (None, Some(Verdict::Commit(timestamp))) => {
-                    self.intents.set_verdict(context.store, attempt, ledger_key, timestamp);
+                    self.group.intents.set_verdict(context.store, attempt, ledger_key, timestamp);
                     self.queues.mark_changed(ledger_key);
                     return AttemptStatus::Committing { timestamp, keys };
                 }
                 (None, Some(Verdict::Abort)) => self.release_intent(context, attempt, ledger_key),
             }
         } else if let Some(timestamp) =
-            self.records.get_tokens().find_commit_timestamp(context.store, attempt, ledger_key)
+            self.group.records.get_tokens().find_commit_timestamp(context.store, attempt, ledger_key)
         {
             return AttemptStatus::Committed(timestamp);
-        } else if attempt.time <= self.state.get_attempt_floor() {
+        } else if attempt.time <= self.group.state.get_attempt_floor() {
             return AttemptStatus::Expired;
         }
         self.fence_attempt(context, attempt, ledger_key);
@@ -240,7 +248,7 @@ impl PartitionLeader {
     /// Asks the node to resolve the attempts whose intents or markers have stayed too long. Those that were checked
     /// least recently go first, so attempts that cannot be decided starve no other.
     pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>) {
-        let delay = self.config.recovery_delay;
+        let delay = self.group.config.recovery_delay;
         let blocking_delay = delay / BLOCKING_DELAY_DIVISOR;
         let is_overdue = |intent: &&mut Intent| {
             let age = context.now - intent.checked_at;
@@ -249,7 +257,7 @@ impl PartitionLeader {
             let is_imported_due = intent.is_imported && (intent.record.is_marker() || age >= blocking_delay);
             age >= delay || is_imported_due || (age >= blocking_delay && is_blocking())
         };
-        let mut intents: Vec<_> = self.intents.iter_mut().filter(is_overdue).collect();
+        let mut intents: Vec<_> = self.group.intents.iter_mut().filter(is_overdue).collect();
         if intents.len() > MAX_RECOVERED_INTENT_COUNT {
             intents.select_nth_unstable_by_key(MAX_RECOVERED_INTENT_COUNT, |intent| {
                 (intent.checked_at, intent.record.attempt)

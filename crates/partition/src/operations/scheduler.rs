@@ -1,68 +1,230 @@
 //! Decides when a request is tried, and when it stops waiting. See [`crate::queue`] for the order.
 
+use super::archive::Archiver;
+use super::evaluation::TurnBudget;
+use super::pause::WritePause;
+use super::prepare::Preparer;
+use super::read::Reader;
+use super::resolve::Resolver;
+use super::write::Writer;
 use super::{BlockReason, Operation, TryResult};
+use crate::config::PartitionConfig;
+use crate::group::Group;
 use crate::layout::ITEMS;
-use crate::leader::PartitionLeader;
+use crate::queue::Queues;
+use crate::retried_writes::RetriedWrites;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{
-    GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload,
-    RequestId, Vote,
+    Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, MonotonicTime,
+    Overload, RequestId,
 };
 use std::time::Duration;
 
 /// A request yields if an item still has a younger holder this long after the wound, which may have been lost.
 const WOUND_TIMEOUT: Duration = Duration::from_millis(100);
 
-impl PartitionLeader {
+/// Holds the requests that address keys from their arrival until their reply, and dispatches each try.
+pub(crate) struct Scheduler {
+    queues: Queues,
+    request_budget: TurnBudget,
+    /// Separate, so that new requests cannot keep a prepared transaction from committing.
+    commit_budget: TurnBudget,
+    pause: WritePause,
+    retried_writes: RetriedWrites,
+}
+
+impl Scheduler {
+    pub(crate) fn new(config: &PartitionConfig) -> Self {
+        Self {
+            queues: Queues::default(),
+            request_budget: TurnBudget::default(),
+            commit_budget: TurnBudget::default(),
+            pause: WritePause::default(),
+            retried_writes: RetriedWrites::new(config.retry_record_lifetime),
+        }
+    }
+
+    fn create_writer<'a>(&'a mut self, group: &'a mut Group) -> Writer<'a> {
+        Writer::new(group, &self.queues, &mut self.request_budget, &mut self.retried_writes)
+    }
+
+    fn create_preparer<'a>(&'a mut self, group: &'a mut Group) -> Preparer<'a> {
+        Preparer::new(group, &mut self.queues, &mut self.request_budget)
+    }
+
+    fn create_resolver<'a>(&'a mut self, group: &'a mut Group) -> Resolver<'a> {
+        Resolver::new(group, &mut self.queues, &mut self.commit_budget)
+    }
+
+    fn create_archiver<'a>(&'a mut self, group: &'a mut Group) -> Archiver<'a> {
+        Archiver::new(group, &mut self.queues, &mut self.pause)
+    }
+
+    pub(crate) fn get_retried_writes(&self) -> &RetriedWrites {
+        &self.retried_writes
+    }
+
+    /// Returns whether a request waits only for the next turn.
+    pub(crate) fn has_runnable_waiter(&self) -> bool {
+        !self.queues.paused_scans.is_empty() || !self.queues.deferred_writes.is_empty()
+    }
+
+    pub(crate) fn get_next_timeout(&self) -> Option<MonotonicTime> {
+        self.queues.get_next_timeout().into_iter().chain(self.pause.get_timeout()).min()
+    }
+
+    pub(crate) fn take_request_ids(&mut self) -> Vec<RequestId> {
+        self.queues.take_request_ids()
+    }
+
+    /// See [`Resolver::request_recoveries`].
+    pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        self.create_resolver(group).request_recoveries(context);
+    }
+
+    pub(crate) fn refuse_all_waiters(&mut self, context: &mut LeaderContext<'_>, overload: Overload) {
+        for request_id in self.queues.list_waiters(&KeyRange::ALL) {
+            self.queues.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
+        }
+    }
+
     pub(crate) fn start_operation(
         &mut self,
         context: &mut LeaderContext<'_>,
+        group: &mut Group,
         request_id: RequestId,
         mut operation: Operation,
     ) {
         if let GroupRequest::Prepare(prepare) = &operation.request
-            && let Err(error) = self.check_estimated_updates(prepare)
+            && let Err(error) = self.create_preparer(group).check_estimated_updates(prepare)
         {
             return context.reply_now(request_id, Err(error));
         }
         let is_prefetching = match &operation.request {
-            GroupRequest::Archive(request) => self.prefetch_archive_read(context.store, request, request_id),
+            GroupRequest::Archive(request) => {
+                self.create_archiver(group).prefetch_archive_read(context.store, request, request_id)
+            }
             request => prefetch_items(context.store, request, request_id),
         };
-        if is_prefetching || operation.prefetch_records_once(context.store, &self.records, request_id) {
+        if is_prefetching || operation.prefetch_records_once(context.store, &group.records, request_id) {
             return self.queues.add_waiter(request_id, operation);
         }
-        let result = self.try_operation(context, request_id, &mut operation);
+        let result = self.try_operation(context, group, request_id, &mut operation);
         if let Some(block_reason) = send_reply(context, request_id, result) {
             context.counters.queued_request_count += 1;
             self.queues.add_waiter(request_id, operation);
-            self.enqueue_blocked_request(context, request_id, block_reason);
+            self.enqueue_blocked_request(context, group, request_id, block_reason);
         }
     }
 
-    pub(crate) fn resume_prefetched_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+    fn try_operation(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        request_id: RequestId,
+        operation: &mut Operation,
+    ) -> TryResult {
+        if context.now >= operation.deadline {
+            return Err(BlockReason::Refusal(GroupError::Expired));
+        }
+        if context.map.drop_version < group.state.get_drop_version() {
+            return Err(BlockReason::Refusal(GroupError::NotReady));
+        }
+        if context.store.is_batch_full() && !operation.request.is_item_read() {
+            return Err(BlockReason::FullBatch);
+        }
+        if self.pause.get_timeout().is_some() && operation.request.is_client_write() {
+            return Err(BlockReason::Pause);
+        }
+        group.follow_backup_table(context);
+        // Discards the dependencies of earlier requests.
+        context.store.take_read_dependency();
+        match &mut operation.request {
+            GroupRequest::Read { keys, mode, priority } => {
+                Reader::new(group, &mut self.queues).try_read(context, request_id, keys, *mode, *priority)
+            }
+            GroupRequest::Validate { keys, version, priority } => {
+                Reader::new(group, &mut self.queues).try_validate(context, keys, *version, *priority)
+            }
+            GroupRequest::Scan(request) => {
+                Reader::new(group, &mut self.queues).try_scan(context, request, &mut operation.scan_progress)
+            }
+            GroupRequest::Write { write, call } => {
+                self.create_writer(group).try_write(context, write, *call).inspect(|(response, _)| {
+                    // A failed condition and a repeat change no item, and still log their result.
+                    group.migrations.record_retry_record(&write.key, response.count_item_bytes());
+                })
+            }
+            GroupRequest::Prepare(prepare) => {
+                let result =
+                    self.create_preparer(group).try_prepare(context, request_id, prepare, &mut operation.saved_results);
+                match (&result, &operation.last_keys) {
+                    (Ok(_), Some(keys)) => drop(group.intents.mark_fully_prepared(prepare.attempt, keys)),
+                    (Err(BlockReason::Items(keys)), _) => {
+                        self.create_preparer(group).ask_other_votes(context, operation, keys)
+                    }
+                    _ => {}
+                }
+                result
+            }
+            GroupRequest::OtherVotes { attempt, keys, timestamp } => {
+                self.create_preparer(group).handle_other_votes(context, *attempt, keys, *timestamp);
+                Ok((GroupResponse::Done, Barrier::default()))
+            }
+            GroupRequest::Commit { attempt, keys, timestamp } => {
+                self.create_resolver(group).try_commit(context, *attempt, keys, *timestamp)
+            }
+            GroupRequest::Release { attempt, keys } => self.create_resolver(group).try_release(context, *attempt, keys),
+            GroupRequest::Revoke { attempt, keys } => self.create_resolver(group).try_revoke(context, *attempt, keys),
+            GroupRequest::Withdraw { attempt, keys } => {
+                self.create_resolver(group).try_withdraw(context, *attempt, keys)
+            }
+            GroupRequest::Probe { attempt, keys } => self.create_resolver(group).try_probe(context, *attempt, keys),
+            GroupRequest::Decide { attempt, ledger_key, proposal } => {
+                self.create_resolver(group).try_decide(context, *attempt, ledger_key, *proposal)
+            }
+            GroupRequest::Archive(request) => self.create_archiver(group).try_archive_request(context, request),
+            GroupRequest::Command(_)
+            | GroupRequest::PollTask { .. }
+            | GroupRequest::Ping
+            | GroupRequest::Inspect(_)
+            | GroupRequest::Internal(_)
+            | GroupRequest::FindWrite { .. }
+            | GroupRequest::ListRetriedWrites { .. } => {
+                unreachable!("handle_request answers the requests that address no key")
+            }
+        }
+    }
+
+    pub(crate) fn resume_prefetched_waiter(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        request_id: RequestId,
+    ) {
         if let Some(operation) = self.queues.get_operation_mut(request_id)
-            && !operation.prefetch_records_once(context.store, &self.records, request_id)
+            && !operation.prefetch_records_once(context.store, &group.records, request_id)
         {
-            self.retry_waiter(context, request_id);
+            self.retry_waiter(context, group, request_id);
         }
     }
 
-    pub(crate) fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+    fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, request_id: RequestId) {
         let Some(mut operation) = self.queues.take_operation(request_id) else {
             return;
         };
-        let result = self.try_operation(context, request_id, &mut operation);
+        let result = self.try_operation(context, group, request_id, &mut operation);
         let Some(block_reason) = send_reply(context, request_id, result) else {
             return self.queues.remove_waiter(request_id);
         };
         self.queues.restore_operation(request_id, operation);
-        self.enqueue_blocked_request(context, request_id, block_reason);
+        self.enqueue_blocked_request(context, group, request_id, block_reason);
     }
 
     fn enqueue_blocked_request(
         &mut self,
         context: &mut LeaderContext<'_>,
+        group: &mut Group,
         request_id: RequestId,
         block_reason: BlockReason,
     ) {
@@ -91,22 +253,22 @@ impl PartitionLeader {
         }
         let mut has_joined = false;
         for key in keys {
-            self.intents.locks.await_holders(&key, |attempt| {
+            group.intents.locks.await_holders(&key, |attempt| {
                 context.counters.awaited_intent_count += 1;
                 context.emit_now(LeaderOutput::AwaitCommit(attempt));
             });
             let length = self.queues.get_queue_length(&key) as u64;
-            let max_length = self.config.max_queue_length as u64;
+            let max_length = group.config.max_queue_length as u64;
             if self.queues.join_queue(request_id, key) {
                 has_joined = true;
                 if length >= max_length {
-                    let overload = Overload::new(Limit::ItemQueue, Some(self.group_id), length, max_length);
-                    return self.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
+                    let overload = Overload::new(Limit::ItemQueue, Some(group.id), length, max_length);
+                    return self.queues.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
                 }
             }
         }
         // No younger request becomes a holder of an item in whose queue this one is, so one check is enough.
-        if has_joined && self.wound_younger_holders(context, request_id) {
+        if has_joined && self.wound_younger_holders(context, group, request_id) {
             self.queues.advance_timeout(request_id, context.now + WOUND_TIMEOUT);
         }
     }
@@ -116,13 +278,18 @@ impl PartitionLeader {
     }
 
     /// Makes younger transactions leave the waiter's items, and returns whether any of them has an intent there.
-    fn wound_younger_holders(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) -> bool {
+    fn wound_younger_holders(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        request_id: RequestId,
+    ) -> bool {
         let Some(waiter) = self.queues.get_waiter(request_id) else { return false };
         let Some(priority) = waiter.policy.get_priority() else { return false };
         let mut has_younger_holder = false;
         for key in waiter.keys.clone() {
             self.queues.remove_younger_read_locks(&key, priority);
-            for holder in self.intents.locks.iter_younger_holders(&key, priority) {
+            for holder in group.intents.locks.iter_younger_holders(&key, priority) {
                 has_younger_holder = true;
                 if context.now >= holder.next_wound_at {
                     holder.next_wound_at = context.now + WOUND_TIMEOUT / 4;
@@ -134,60 +301,63 @@ impl PartitionLeader {
         has_younger_holder
     }
 
-    pub(crate) fn refuse_waiter(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, error: GroupError) {
-        let Some(operation) = self.queues.take_operation(request_id) else {
-            return;
-        };
-        let result = match (operation.request, error) {
-            (GroupRequest::Prepare(_), GroupError::Contended) => Ok(GroupResponse::Vote(Vote::Conflict)),
-            (_, error) => Err(error),
-        };
-        context.reply_now(request_id, result);
-        self.queues.remove_waiter(request_id);
-    }
-
-    pub(crate) fn handle_timeouts(&mut self, context: &mut LeaderContext<'_>) {
+    pub(crate) fn handle_timeouts(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        self.pause.expire_pause(&mut self.queues, context.now);
         self.queues.expire_read_locks(context.now);
         while let Some(request_id) = self.queues.pop_due_waiter(context.now) {
             if self.queues.get_waiter(request_id).is_some_and(|waiter| context.now >= waiter.deadline) {
-                self.refuse_waiter(context, request_id, GroupError::Expired);
+                self.queues.refuse_waiter(context, request_id, GroupError::Expired);
             } else if self.get_scan_timeout(request_id).is_some() {
-                self.retry_waiter(context, request_id);
-            } else if self.wound_younger_holders(context, request_id) {
+                self.retry_waiter(context, group, request_id);
+            } else if self.wound_younger_holders(context, group, request_id) {
                 context.counters.wound_timeout_count += 1;
-                self.refuse_waiter(context, request_id, GroupError::Contended);
+                self.queues.refuse_waiter(context, request_id, GroupError::Contended);
             }
         }
     }
 
     /// Tries the requests that found the open batch or the turn full, each once, until the batch is full again.
-    pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>) {
+    pub(crate) fn retry_deferred_writes(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
         for _ in 0..self.queues.deferred_writes.len() {
             if !context.store.is_batch_full()
                 && let Some(request_id) = self.queues.deferred_writes.pop_front()
             {
-                self.retry_waiter(context, request_id);
+                self.retry_waiter(context, group, request_id);
             }
         }
     }
 
+    /// Tries each throttled request once, in the order of their arrival.
+    pub(crate) fn retry_throttled_writes(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        for request_id in std::mem::take(&mut self.queues.throttled_writes) {
+            self.retry_waiter(context, group, request_id);
+        }
+    }
+
+    /// Continues the scan that has waited longest for a turn.
+    pub(crate) fn resume_paused_scan(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        if let Some(request_id) = self.queues.paused_scans.pop_front() {
+            self.retry_waiter(context, group, request_id);
+        }
+    }
+
     /// Tries the waiters of every item that has changed, until nothing changes any more.
-    pub(crate) fn serve_changed_items(&mut self, context: &mut LeaderContext<'_>) {
+    pub(crate) fn serve_changed_items(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
         while let Some(key) = self.queues.pop_changed_key() {
             for request_id in self.queues.list_eager_waiters(&key) {
-                self.retry_waiter(context, request_id);
+                self.retry_waiter(context, group, request_id);
             }
             // A waiter that leaves the queue marks the item as changed, so the next one is tried in a later iteration.
             if let Some(request_id) = self.queues.get_first_waiter(&key) {
-                self.retry_waiter(context, request_id);
+                self.retry_waiter(context, group, request_id);
             }
         }
     }
 
     /// Tries the waiters again after the ownership of `range` has changed.
-    pub(crate) fn retry_waiters_in(&mut self, context: &mut LeaderContext<'_>, range: &KeyRange) {
+    pub(crate) fn retry_waiters_in(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, range: &KeyRange) {
         for request_id in self.queues.list_waiters(range) {
-            self.retry_waiter(context, request_id);
+            self.retry_waiter(context, group, request_id);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! What a leader does for all of its logs between requests: expiry, sealing, and the limit on memory.
 
 use super::{RecordIndexSize, RetainedRecords};
-use crate::leader::BACKGROUND_STEP_INTERVAL;
 use crate::state::GroupState;
+use crate::timer::BACKGROUND_STEP_INTERVAL;
 use coppicedb_protocol::{LeaderContext, MonotonicTime};
 
 impl RetainedRecords {

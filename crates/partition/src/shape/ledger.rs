@@ -3,7 +3,8 @@
 //! Every transaction writes the ledger. In a large cluster, the first transactions would overload its one leaf faster
 //! than splits by heat could relieve it.
 
-use crate::leader::PartitionLeader;
+use crate::group::Group;
+use crate::migration::MigrationSource;
 use coppicedb_model::{KeyPosition, KeyRange, TableId};
 use coppicedb_protocol::{GroupId, LeaderContext};
 
@@ -18,30 +19,28 @@ fn count_hashes(range: &KeyRange) -> u128 {
     end_hash - u128::from(KeyPosition::from_key(&range.start).hash)
 }
 
-impl PartitionLeader {
-    /// Migrates up to half of this group's share of the ledger to another group, if that share is too large.
-    pub(super) fn spread_ledger(&mut self, context: &mut LeaderContext<'_>) {
-        self.tree.create_root(context, TableId::LEDGER);
-        let ledger_range = TableId::LEDGER.get_range();
-        let iterate_ranges = || self.tree.leaves.iter_overlapping(&ledger_range).map(|(range, _)| range);
-        let Some(mut range) = iterate_ranges().max_by_key(|range| count_hashes(range)).cloned() else { return };
-        let hash_count: u128 = iterate_ranges().map(count_hashes).sum();
-        let mut group_ids: Vec<GroupId> = context.map.iterate_active_data_groups().map(|group| group.id).collect();
-        if hash_count * group_ids.len() as u128 <= MAX_SHARE_FACTOR << 64
-            || self.migrations.overlaps(&ledger_range)
-            || context.store.is_batch_full()
-        {
-            return;
-        }
-        if count_hashes(&range) > hash_count / 2 {
-            let mut middle = KeyPosition::from_key(&range.start);
-            middle.hash += (count_hashes(&range) / 2) as u64;
-            range = self.tree.isolate_leaf(context, &KeyRange { start: middle.to_boundary(), end: range.end });
-        }
-        group_ids.retain(|&group_id| group_id != self.group_id);
-        if let Some(destination) = context.rng.choice(group_ids) {
-            // After a refusal or an aborted migration, a later call chooses another destination.
-            let _ = self.start_migration(context, range, destination);
-        }
+/// Migrates up to half of this group's share of the ledger to another group, if that share is too large.
+pub(super) fn spread_ledger(context: &mut LeaderContext<'_>, group: &mut Group) {
+    group.tree.create_root(context, TableId::LEDGER);
+    let ledger_range = TableId::LEDGER.get_range();
+    let iterate_ranges = || group.tree.leaves.iter_overlapping(&ledger_range).map(|(range, _)| range);
+    let Some(mut range) = iterate_ranges().max_by_key(|range| count_hashes(range)).cloned() else { return };
+    let hash_count: u128 = iterate_ranges().map(count_hashes).sum();
+    let mut group_ids: Vec<GroupId> = context.map.iterate_active_data_groups().map(|group| group.id).collect();
+    if hash_count * group_ids.len() as u128 <= MAX_SHARE_FACTOR << 64
+        || group.migrations.overlaps(&ledger_range)
+        || context.store.is_batch_full()
+    {
+        return;
+    }
+    if count_hashes(&range) > hash_count / 2 {
+        let mut middle = KeyPosition::from_key(&range.start);
+        middle.hash += (count_hashes(&range) / 2) as u64;
+        range = group.tree.isolate_leaf(context, &KeyRange { start: middle.to_boundary(), end: range.end });
+    }
+    group_ids.retain(|&group_id| group_id != group.id);
+    if let Some(destination) = context.rng.choice(group_ids) {
+        // After a refusal or an aborted migration, a later call chooses another destination.
+        let _ = MigrationSource::new(group).start_migration(context, range, destination);
     }
 }

@@ -5,7 +5,8 @@
 //! The thresholds are far below those of a split, and a leaf must stay under them for a while, so nothing oscillates.
 
 use super::Traffic;
-use crate::leader::PartitionLeader;
+use crate::group::Group;
+use crate::migration::MigrationSource;
 use crate::tree::{Leaf, LeafShape};
 use coppicedb_model::{KeyRange, TableId, get_hash_prefix};
 use coppicedb_protocol::{LeaderContext, LeaderOutput, Route, SplitLimits};
@@ -60,102 +61,100 @@ struct Run {
     leaf_count: usize,
 }
 
-impl PartitionLeader {
-    fn is_mergeable(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
-        context.now - leaf.traffic.warm_at >= self.config.merge_delay
-            && !leaf.record.shape.is_usage_estimated
-            && !self.migrations.overlaps(&leaf.record.shape.range)
-    }
+fn is_mergeable(context: &LeaderContext<'_>, group: &Group, leaf: &Leaf) -> bool {
+    context.now - leaf.traffic.warm_at >= group.config.merge_delay
+        && !leaf.record.shape.is_usage_estimated
+        && !group.migrations.overlaps(&leaf.record.shape.range)
+}
 
-    pub(super) fn merge_cold_leaves(&mut self, context: &mut LeaderContext<'_>) {
-        let mut runs: Vec<Run> = Vec::new();
-        for (_, leaf) in self.tree.leaves.iter().filter(|(_, leaf)| self.is_mergeable(context, leaf)) {
-            let limits = context.map.get_split_limits(leaf.get_table_id());
-            let rate_share = get_rate_share(&leaf.traffic, limits);
-            if let Some(run) = runs.last_mut()
-                && run.leaf_count < MAX_MERGED_LEAF_COUNT
-                && let Some(shape) = join_shapes(&run.shape, &leaf.record.shape)
-                && shape.usage.get_size_bytes() as f64 <= MERGED_SHARE * limits.size_bytes as f64
-                && run.rate_share + rate_share <= MERGED_SHARE
-            {
-                *run = Run { shape, rate_share: run.rate_share + rate_share, leaf_count: run.leaf_count + 1 };
-            } else {
-                runs.push(Run { shape: leaf.record.shape.clone(), rate_share, leaf_count: 1 });
-            }
-        }
-        for run in runs {
-            if context.store.is_batch_full() {
-                break;
-            }
-            if run.leaf_count > 1 {
-                self.merge_leaves(context, run.shape);
-            } else if run.rate_share <= IDLE_SHARE {
-                self.move_to_left_neighbour(context, run.shape);
-            }
-        }
-    }
-
-    fn merge_leaves(&mut self, context: &mut LeaderContext<'_>, shape: LeafShape) {
-        let range = shape.range.clone();
-        let leaves = self.tree.retire_leaves(context.store, &range);
-        // The merged leaf has been cold for as long as its parents, so it can merge or move again at once.
-        let mut traffic = Traffic::new(context.now);
-        traffic.warm_at = leaves.iter().map(|leaf| leaf.traffic.warm_at).max().unwrap_or(context.now);
-        let parents: Vec<_> = leaves.into_iter().map(|leaf| leaf.record).collect();
-        let generation = self.tree.create_leaf(context.store, &parents, shape, traffic);
-        context.counters.merge_count += 1;
-        let first_route = context.routes.find_route(&range.start);
-        if parents.iter().any(|parent| context.routes.find_route(&parent.shape.range.start) != first_route) {
-            context.emit_durably(LeaderOutput::PublishRoute(Route { range, group_id: self.group_id, generation }));
-        }
-    }
-
-    /// Replaces several departures by one cached route that is newer than all of them. The group of a cached route has
-    /// owned its whole range, so it leads to each of those keys.
-    pub(super) fn merge_departures(&mut self, context: &mut LeaderContext<'_>) {
-        let mut routes: Vec<Route> = Vec::new();
-        let departures = self.tree.list_departures();
-        for (left, right) in departures.zip(self.tree.list_departures().skip(1)) {
-            if routes.last().is_none_or(|route| route.range.end <= left.start) {
-                routes.extend(context.routes.find_route(&left.start).filter(|route| route.range.end >= right.end));
-            }
-        }
-        for route in routes {
-            if route.group_id != self.group_id
-                && !context.store.is_batch_full()
-                && self.tree.get_departure_generation(&route.range) < Some(route.generation)
-                && self.tree.leaves.iter_overlapping(&route.range).next().is_none()
-                && !self.migrations.overlaps(&route.range)
-            {
-                self.tree.remove_departures(context.store, &route.range);
-                self.tree.add_departure(context.store, route);
-            }
-        }
-    }
-
-    /// Migrates a small, idle leaf to the group of the keys before it, where it can merge. Leaves only move left, so
-    /// two neighbours never swap groups. The ledger stays spread, ready for the next peak.
-    fn move_to_left_neighbour(&mut self, context: &mut LeaderContext<'_>, shape: LeafShape) {
-        let table_id = TableId::from_key(&shape.range.start);
-        let max_bytes = context.map.get_split_limits(table_id).size_bytes as f64 * MERGED_SHARE / 2.0;
-        if table_id == TableId::LEDGER
-            || shape.usage.get_size_bytes() as f64 > max_bytes
-            || shape.range.start == table_id.get_range().start
-            || self.tree.leaves.get_before(&shape.range.start).is_some()
-            || self.migrations.list_ranges().next().is_some()
+pub(super) fn merge_cold_leaves(context: &mut LeaderContext<'_>, group: &mut Group) {
+    let mut runs: Vec<Run> = Vec::new();
+    for (_, leaf) in group.tree.leaves.iter().filter(|(_, leaf)| is_mergeable(context, group, leaf)) {
+        let limits = context.map.get_split_limits(leaf.get_table_id());
+        let rate_share = get_rate_share(&leaf.traffic, limits);
+        if let Some(run) = runs.last_mut()
+            && run.leaf_count < MAX_MERGED_LEAF_COUNT
+            && let Some(shape) = join_shapes(&run.shape, &leaf.record.shape)
+            && shape.usage.get_size_bytes() as f64 <= MERGED_SHARE * limits.size_bytes as f64
+            && run.rate_share + rate_share <= MERGED_SHARE
         {
-            return;
+            *run = Run { shape, rate_share: run.rate_share + rate_share, leaf_count: run.leaf_count + 1 };
+        } else {
+            runs.push(Run { shape: leaf.record.shape.clone(), rate_share, leaf_count: 1 });
         }
-        // If the leaf left before it merged with one that has just moved next to it, their boundary would remain.
-        let arrived_at = self.tree.leaves.get(&shape.range.end).and_then(|(_, leaf)| leaf.traffic.arrived_at);
-        if arrived_at.is_some_and(|time| context.now - time < self.config.merge_delay) {
-            context.counters.deferred_move_count += 1;
-        } else if let Some(table) = context.map.tables.get(&table_id) {
-            // Keys that have never migrated have no route.
-            let destination =
-                context.routes.find_group(&build_key_below(&shape.range.start)).unwrap_or(table.root_group_id);
-            // A refusal leaves the leaf where it is.
-            let _ = self.start_migration(context, shape.range, destination);
+    }
+    for run in runs {
+        if context.store.is_batch_full() {
+            break;
         }
+        if run.leaf_count > 1 {
+            merge_leaves(context, group, run.shape);
+        } else if run.rate_share <= IDLE_SHARE {
+            move_to_left_neighbour(context, group, run.shape);
+        }
+    }
+}
+
+fn merge_leaves(context: &mut LeaderContext<'_>, group: &mut Group, shape: LeafShape) {
+    let range = shape.range.clone();
+    let leaves = group.tree.retire_leaves(context.store, &range);
+    // The merged leaf has been cold for as long as its parents, so it can merge or move again at once.
+    let mut traffic = Traffic::new(context.now);
+    traffic.warm_at = leaves.iter().map(|leaf| leaf.traffic.warm_at).max().unwrap_or(context.now);
+    let parents: Vec<_> = leaves.into_iter().map(|leaf| leaf.record).collect();
+    let generation = group.tree.create_leaf(context.store, &parents, shape, traffic);
+    context.counters.merge_count += 1;
+    let first_route = context.routes.find_route(&range.start);
+    if parents.iter().any(|parent| context.routes.find_route(&parent.shape.range.start) != first_route) {
+        context.emit_durably(LeaderOutput::PublishRoute(Route { range, group_id: group.id, generation }));
+    }
+}
+
+/// Replaces several departures by one cached route that is newer than all of them. The group of a cached route has
+/// owned its whole range, so it leads to each of those keys.
+pub(super) fn merge_departures(context: &mut LeaderContext<'_>, group: &mut Group) {
+    let mut routes: Vec<Route> = Vec::new();
+    let departures = group.tree.list_departures();
+    for (left, right) in departures.zip(group.tree.list_departures().skip(1)) {
+        if routes.last().is_none_or(|route| route.range.end <= left.start) {
+            routes.extend(context.routes.find_route(&left.start).filter(|route| route.range.end >= right.end));
+        }
+    }
+    for route in routes {
+        if route.group_id != group.id
+            && !context.store.is_batch_full()
+            && group.tree.get_departure_generation(&route.range) < Some(route.generation)
+            && group.tree.leaves.iter_overlapping(&route.range).next().is_none()
+            && !group.migrations.overlaps(&route.range)
+        {
+            group.tree.remove_departures(context.store, &route.range);
+            group.tree.add_departure(context.store, route);
+        }
+    }
+}
+
+/// Migrates a small, idle leaf to the group of the keys before it, where it can merge. Leaves only move left, so
+/// two neighbours never swap groups. The ledger stays spread, ready for the next peak.
+fn move_to_left_neighbour(context: &mut LeaderContext<'_>, group: &mut Group, shape: LeafShape) {
+    let table_id = TableId::from_key(&shape.range.start);
+    let max_bytes = context.map.get_split_limits(table_id).size_bytes as f64 * MERGED_SHARE / 2.0;
+    if table_id == TableId::LEDGER
+        || shape.usage.get_size_bytes() as f64 > max_bytes
+        || shape.range.start == table_id.get_range().start
+        || group.tree.leaves.get_before(&shape.range.start).is_some()
+        || group.migrations.list_ranges().next().is_some()
+    {
+        return;
+    }
+    // If the leaf left before it merged with one that has just moved next to it, their boundary would remain.
+    let arrived_at = group.tree.leaves.get(&shape.range.end).and_then(|(_, leaf)| leaf.traffic.arrived_at);
+    if arrived_at.is_some_and(|time| context.now - time < group.config.merge_delay) {
+        context.counters.deferred_move_count += 1;
+    } else if let Some(table) = context.map.tables.get(&table_id) {
+        // Keys that have never migrated have no route.
+        let destination =
+            context.routes.find_group(&build_key_below(&shape.range.start)).unwrap_or(table.root_group_id);
+        // A refusal leaves the leaf where it is.
+        let _ = MigrationSource::new(group).start_migration(context, shape.range, destination);
     }
 }

@@ -14,25 +14,37 @@ mod traffic;
 pub(crate) use size::SizeSplitter;
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
 
-use crate::leader::PartitionLeader;
-use coppicedb_protocol::LeaderContext;
+use crate::group::Group;
+use crate::timer::PeriodicTimer;
+use coppicedb_protocol::{LeaderContext, MonotonicTime};
 use std::time::Duration;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
-impl PartitionLeader {
-    pub(crate) fn reshape_tree(&mut self, context: &mut LeaderContext<'_>) {
-        if self.heat_timer.restart_if_due(context.now, self.config.traffic_window) {
-            self.size_splitter.schedule_step(context.now);
-            self.tree.split_hot_leaves(context, self.config.traffic_window);
-            self.spread_ledger(context);
+/// Decides when a group's leaves are checked for splits and merges.
+#[derive(Default)]
+pub(crate) struct Reshaper {
+    heat_timer: PeriodicTimer,
+    merge_timer: PeriodicTimer,
+}
+
+impl Reshaper {
+    pub(crate) fn get_next_step(&self) -> MonotonicTime {
+        self.heat_timer.get_due_time()
+    }
+
+    pub(crate) fn reshape_tree(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        if self.heat_timer.restart_if_due(context.now, group.config.traffic_window) {
+            group.size_splitter.schedule_step(context.now);
+            group.tree.split_hot_leaves(context, group.config.traffic_window);
+            ledger::spread_ledger(context, group);
         }
-        if self.merge_timer.restart_if_due(context.now, SAVE_INTERVAL.min(self.config.merge_delay)) {
-            self.tree.save_changed_usage(context.store);
-            self.merge_cold_leaves(context);
-            self.merge_departures(context);
+        if self.merge_timer.restart_if_due(context.now, SAVE_INTERVAL.min(group.config.merge_delay)) {
+            group.tree.save_changed_usage(context.store);
+            merge::merge_cold_leaves(context, group);
+            merge::merge_departures(context, group);
         }
-        self.size_splitter.run_due_step(context, &mut self.tree, self.config.chunk_size_bytes);
+        group.size_splitter.run_due_step(context, &mut group.tree, group.config.chunk_size_bytes);
     }
 }

@@ -1,7 +1,7 @@
 //! Chooses the next leaf to scan, and splits it if it exceeds the size limit or an operator has requested that.
 
 use super::split_key_scan::SplitKeyScan;
-use crate::leader::BACKGROUND_STEP_INTERVAL;
+use crate::timer::BACKGROUND_STEP_INTERVAL;
 use crate::tree::{Leaf, Tree, Usage};
 use coppicedb_protocol::{LeaderContext, MonotonicTime, PartitionId};
 

@@ -1,0 +1,84 @@
+//! Reads and writes of the items that a group owns.
+
+use super::Group;
+use crate::layout::ITEMS;
+use crate::tree::{Leaf, Usage};
+use coppicedb_model::{Change, Item, Key, WriteKind};
+use coppicedb_protocol::{Effect, GroupStore, ItemWrite, LeaderContext, LogIndex, ReadVersion};
+
+/// A leaf's record is stored again when its size has changed by this fraction of the limit.
+const UNSAVED_SIZE_DIVISOR: u64 = 64;
+
+pub(crate) fn read_item(store: &mut dyn GroupStore, key: &[u8]) -> Option<Item> {
+    store.get(ITEMS, key).map(Item::from_encoded)
+}
+
+impl Group {
+    /// Logs `change` of the owned item `key`, whose previous value is `current`.
+    pub(crate) fn apply_change(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        current: Option<&Item>,
+        change: &Change,
+    ) {
+        let (effect, new_item) = match change {
+            Change::Put(item) => {
+                (Effect::Put { column: ITEMS, key: key.clone(), value: item.as_bytes().clone() }, Some(item))
+            }
+            Change::Delete => (Effect::Delete { column: ITEMS, key: key.clone() }, None),
+            Change::Keep => return,
+        };
+        let old = Usage::from_item(current);
+        let new = Usage::from_item(new_item);
+        self.write_item(context, key, |store| store.write(effect), old, new);
+    }
+
+    /// The only writer of owned items: leaf sizes, split key scans and migrations follow the changes from here.
+    pub(crate) fn write_item(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        write: impl FnOnce(&mut dyn GroupStore),
+        old: Usage,
+        new: Usage,
+    ) {
+        write(context.store);
+        let usage_change = new - old;
+        self.migrations.record_change(key, new.get_size_bytes() as usize, usage_change.size_bytes);
+        if usage_change == Usage::default() {
+            return;
+        }
+        let (_, leaf) = self.tree.leaves.get_mut(key).expect("the caller has checked the ownership");
+        leaf.record.shape.usage += usage_change;
+        let max_unsaved_bytes = context.map.get_split_limits(leaf.get_table_id()).size_bytes / UNSAVED_SIZE_DIVISOR;
+        if (leaf.record.shape.usage - leaf.saved_usage).size_bytes.unsigned_abs() > max_unsaved_bytes {
+            leaf.save(context.store);
+        }
+        self.size_splitter.record_change(leaf.record.id, key, usage_change);
+    }
+
+    /// Returns the leaf of `key`.
+    pub(crate) fn record_access(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        access: crate::shape::Access,
+    ) -> Option<&Leaf> {
+        let (_, leaf) = self.tree.leaves.get_mut(key)?;
+        leaf.traffic.record_access(key, access, context.now, context.rng);
+        Some(leaf)
+    }
+
+    /// Returns whether `write` can take effect while its locked item has intents.
+    pub(crate) fn can_share_item(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
+        self.config.conflict_rule.shares_commuting_updates
+            && matches!(write.action.kind, WriteKind::Update(_) | WriteKind::Check)
+            && self.intents.can_share_item(&write.key, &write.action, || read_item(store, &write.key))
+    }
+
+    pub(crate) fn create_version(&self, context: &LeaderContext<'_>, dependency_index: LogIndex) -> ReadVersion {
+        let change_count = self.changes.get_change_count();
+        ReadVersion { group_id: self.id, term: context.store.get_term(), change_count, dependency_index }
+    }
+}

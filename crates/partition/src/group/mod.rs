@@ -1,0 +1,61 @@
+//! The data of a group as its leader holds it in memory, and the operations that keep its parts consistent.
+
+mod capture;
+mod items;
+mod ownership;
+
+pub(crate) use items::read_item;
+pub(crate) use ownership::Purpose;
+
+use crate::change_log::ChangeLog;
+use crate::config::PartitionConfig;
+use crate::intents::Intents;
+use crate::migration::Migrations;
+use crate::retention::RetainedRecords;
+use crate::shape::SizeSplitter;
+use crate::state::GroupState;
+use crate::tree::Tree;
+use crate::versions::ChangeTracker;
+use coppicedb_protocol::{GroupId, LeaderContext, LogIndex};
+
+/// The components that requests, migrations and splits share. It knows no waiting request, and never retries one.
+pub(crate) struct Group {
+    pub(crate) id: GroupId,
+    pub(crate) config: PartitionConfig,
+    pub(crate) state: GroupState,
+    pub(crate) tree: Tree,
+    /// The entry that last changed which keys the group owns. Every answer depends on it.
+    pub(crate) ownership_index: LogIndex,
+    pub(crate) intents: Intents,
+    pub(crate) changes: ChangeTracker,
+    pub(crate) records: RetainedRecords,
+    pub(crate) size_splitter: SizeSplitter,
+    pub(crate) migrations: Migrations,
+    pub(crate) change_log: ChangeLog,
+}
+
+impl Group {
+    /// Loads the components other than `tree` and `intents`, in the last step of a [`crate::PartitionLoader`].
+    pub(crate) fn load(
+        context: &mut LeaderContext<'_>,
+        id: GroupId,
+        config: PartitionConfig,
+        tree: Tree,
+        intents: Intents,
+    ) -> Self {
+        tree.publish_missing_routes(context);
+        Self {
+            id,
+            state: GroupState::load(context),
+            ownership_index: 0,
+            intents,
+            tree,
+            changes: ChangeTracker::new(),
+            records: RetainedRecords::load(context.store, &config, context.now),
+            size_splitter: SizeSplitter::default(),
+            migrations: Migrations::load(context.store, context.now),
+            change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
+            config,
+        }
+    }
+}
