@@ -1,10 +1,12 @@
-# `make demo`, `make test` and `make dist` each install what they lack, and say so first.
+# `make demo`, `make check`, `make test` and `make dist` each install what they lack, and say so first.
 TARGET_DIRECTORY := $(or $(CARGO_TARGET_DIR),target)
+DIST_DIRECTORY := dist
 COPPICE := $(TARGET_DIRECTORY)/release/coppice
 SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts packaging tests \
 	--exclude-dir=.venv --exclude-dir=node_modules)
 
-.PHONY: build optimized demo test lint dist data-archive clean
+.PHONY: build optimized demo check test test-dependencies dist data-archive clean
+.PHONY: lint lint-sources lint-format lint-shell lint-python lint-links clippy
 
 build:
 	@scripts/install-dependencies build
@@ -13,29 +15,39 @@ build:
 demo: build
 	$(COPPICE) demo
 
-# RocksDB takes 35 CPU-minutes to compile for each profile, so clippy and the tests link the release build's archive.
-test:
+# `check` is the quick subset of `test`; see docs/internals/testing.md.
+check test: test-dependencies
+	scripts/run-stages $@
+
+test-dependencies:
 	@scripts/install-dependencies test
 	cargo fetch --locked
-	$(MAKE) --no-print-directory build lint
-	scripts/with-rocksdb cargo test --workspace --no-fail-fast
-	tests/clients/run $(abspath $(COPPICE))
-	tests/console/run $(abspath $(COPPICE))
-	tests/promises/run $(abspath $(COPPICE))
-	tests/fleet/run $(abspath $(COPPICE))
-	packaging/build-archive $(COPPICE) $(TARGET_DIRECTORY)/dist
 
-lint:
+lint: lint-sources clippy
+
+lint-sources: lint-format lint-shell lint-python lint-links
+
+lint-format:
 	cargo fmt --all --check
+
+lint-shell:
 	shellcheck $(SHELL_SCRIPTS)
+
+lint-python:
 	scripts/lint-python
+
+lint-links:
+	scripts/check-links
+
+clippy:
 	scripts/with-rocksdb cargo clippy --workspace --all-targets -- -D warnings
 
-optimized: build
+optimized:
+	@scripts/install-dependencies build
 	scripts/build-optimized
 
 dist: optimized
-	packaging/build-archive $(TARGET_DIRECTORY)/optimized/coppice dist
+	packaging/build-archive $(TARGET_DIRECTORY)/optimized/coppice "$(DIST_DIRECTORY)"
 
 # Saves a data directory of this build for the tests of later builds; see docs/internals/formats.md.
 VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)

@@ -22,7 +22,7 @@ A proxy's copy of a numbered attempt looks like that attempt until it meets the 
 | Case | Fix |
 | --- | --- |
 | The copy of a plain write reaches a table that was deleted and created again | A copy has the `X-Amz-Date` of its original. Each group stores the latest date that it has executed on each table. A write to the new table that is not dated later asks every group, as a retry does. Dates are compared only with each other, so a wrong clock costs lookups and no correctness. |
-| The copy finds no table, or one with other keys | It gets the checks of [bug 4](../7004-retry-refused-although-applied.md). |
+| The copy finds no table, or one with other keys | It gets the checks of [bug 4](7004-refused-retry-of-an-applied-call.md). |
 | The copy of a transaction is canceled, and the delayed original then commits | A cancellation fences its own try number, so the other request gets "unknown outcome". A first version fenced the whole call and stored the reasons with their items, which took 500 MB for 1,500 calls in the independent test of the fix. |
 
 The date is logged in the entry of its write, so no crash separates them. It stays in the group that executed the write, every group is asked, and all have logged the deletion before the name is free.

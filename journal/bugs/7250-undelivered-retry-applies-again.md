@@ -1,6 +1,6 @@
 # Bug 250: a captured retry that was never delivered applied again
 
-**Found by** the independent test of clients, as a gap in the fix of [bug 37](../7037-replay-over-plain-http.md).
+**Found by** the independent test of clients, as a gap in the fix of [bug 37](7037-replayed-write.md).
 
 **Symptom.** Over plain HTTP, the first attempt of a transaction with a token commits. Its retry is captured and never delivered. Sent after the token has expired, and within 15 minutes of its own date, it commits again.
 

@@ -9,7 +9,8 @@ from pathlib import Path
 from node_process import PEER_PORT_OFFSET, LocalCluster, Node, build_address_flags
 
 NODE_COUNT = 3
-PORT_RANGE = range(9400, 9500)
+# Suites run concurrently, so each has its own ports; see docs/internals/testing.md.
+PORT_RANGE = range(9300, 9400)
 SPLIT_SIZE = "64KB"
 
 Cluster = LocalCluster[Node]

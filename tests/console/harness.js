@@ -15,7 +15,8 @@ const { COPPICE_BINARY = "", CHROMIUM, SCREENSHOT_DIRECTORY } = process.env;
 assert.ok(COPPICE_BINARY && CHROMIUM, "COPPICE_BINARY and CHROMIUM must be set; use tests/console/run");
 
 const TIMEOUT_MS = 120_000;
-const [FIRST_PORT, END_PORT] = [9500, 9600];
+/** Suites run concurrently, so each has its own ports; see docs/internals/testing.md. */
+const [FIRST_PORT, END_PORT] = [9150, 9250];
 const MAX_START_ATTEMPT_COUNT = 5;
 /** No port is used twice, because the nodes of clusters whose ports overlap join each other. */
 let nextPort = randomInt(FIRST_PORT, END_PORT);
