@@ -119,6 +119,21 @@ impl<'a> FailureDomains<'a> {
             .all(|level| !self.has_too_few_domains(level, self.available[level as usize].len(), member_count))
     }
 
+    /// Returns the available nodes that may replace `old_member` among `members`, or be added to them.
+    pub fn iterate_destinations(
+        &self,
+        members: &[NodeId],
+        old_member: Option<NodeId>,
+    ) -> impl Iterator<Item = &'a NodeRecord> {
+        let others: Vec<_> = self.iterate_records(members).filter(|node| Some(node.id) != old_member).collect();
+        let constraints = self.list_constraints(members, old_member);
+        self.map.nodes.values().filter(move |node| {
+            node.can_receive_replicas()
+                && Some(node.id) != old_member
+                && constraints.iter().all(|constraint| constraint.level.is_separate(node, &others))
+        })
+    }
+
     /// Returns the constraints on the node that replaces `old_member` among `members`, or that is added to them.
     pub fn list_constraints(&self, members: &[NodeId], old_member: Option<NodeId>) -> Vec<Constraint> {
         let others: Vec<_> = self.iterate_records(members).filter(|node| Some(node.id) != old_member).collect();

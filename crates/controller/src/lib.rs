@@ -14,7 +14,7 @@ pub mod planner;
 mod topology;
 mod versioned_map;
 
-pub use admin::blocked_moves::{BlockedMove, MoveKind};
+pub use admin::blocked_moves::{BlockCause, BlockedMove, MoveKind};
 pub use admin::types::*;
 pub use agent::Agent;
 pub use controller::{Controller, LONG_POLL_TIMEOUT};

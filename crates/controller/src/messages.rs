@@ -2,7 +2,7 @@
 
 use crate::agent::{ClusterSummary, Conflict};
 use crate::versioned_map::MapDelta;
-use crate::{DiskSpace, HostedReplica, LedGroup, ThreadUsage};
+use crate::{DiskSpace, HostedReplica, LedGroup, RepairTimeouts, ThreadUsage};
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, MapPosition, NodeId,
     NodeRecord, PeerAddress, decode, encode,
@@ -21,6 +21,8 @@ pub(crate) struct Report {
     pub controller_members: Vec<NodeId>,
     pub disk: DiskSpace,
     pub usage: ThreadUsage,
+    /// The node's process is shutting down cleanly. Only its first shard says so.
+    pub is_stopping: bool,
     pub groups: Vec<LedGroup>,
     /// Nodes that an operator removed, and that the reporter's map does not show as removed.
     pub removed_nodes: Vec<NodeId>,
@@ -44,6 +46,8 @@ pub(crate) enum ControllerRequest {
     Catalog(CatalogRequest),
     /// Answered by `Drain`.
     Drain { node_id: NodeId, is_draining: bool },
+    /// Answered by `RepairTimeouts`.
+    SetRepairTimeouts(RepairTimeouts),
 }
 
 impl ControllerRequest {
@@ -81,6 +85,8 @@ pub(crate) enum ControllerResponse {
     },
     /// A drain that has begun comes with the reason why it waits, if it does.
     Drain(Result<Option<String>, String>),
+    /// A description of the timeouts that now apply.
+    RepairTimeouts(Result<String, String>),
 }
 
 impl ControllerResponse {

@@ -5,8 +5,8 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, ClusterSettings, GroupId, GroupRecord, MapEpochs, MapPosition, NodeId, NodeRecord, NodeState,
-    PeerAddress, RefusedTries, RequestDate, TableRecord,
+    AbsenceTimeouts, ClusterMap, ClusterSettings, GroupId, GroupRecord, MapEpochs, MapPosition, NodeId, NodeRecord,
+    NodeState, PeerAddress, RefusedTries, RequestDate, TableRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +26,8 @@ pub(crate) enum RecordKey {
     ReplicaCount,
     RefusedTries(TableId),
     Epoch(u64),
+    StoppedProcess(NodeId),
+    AbsenceTimeouts,
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -43,6 +45,8 @@ pub(crate) enum Record {
     RefusedTries(TableId, Option<RefusedTries>),
     /// The first version of an epoch, and its id.
     Epoch(u64, Option<u64>),
+    StoppedProcess(NodeId, Option<u64>),
+    AbsenceTimeouts(AbsenceTimeouts),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -84,6 +88,8 @@ impl Record {
             RecordKey::Table(id) => Self::Table(id, map.tables.get(&id).cloned()),
             RecordKey::DeletedTable(id) => Self::DeletedTable(id, map.deleted_tables.get(&id).cloned()),
             RecordKey::RefusedTries(id) => Self::RefusedTries(id, map.refused_tries.get(&id).cloned()),
+            RecordKey::StoppedProcess(id) => Self::StoppedProcess(id, map.stopped_processes.get(&id).copied()),
+            RecordKey::AbsenceTimeouts => Self::AbsenceTimeouts(map.absence_timeouts),
             RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
             RecordKey::Epoch(version) => Self::Epoch(version, map.epochs.0.get(&version).copied()),
         }
@@ -96,6 +102,8 @@ impl Record {
             Self::Table(id, _) => RecordKey::Table(*id),
             Self::DeletedTable(id, _) => RecordKey::DeletedTable(*id),
             Self::RefusedTries(id, _) | Self::Version6RefusalDate(id, _) => RecordKey::RefusedTries(*id),
+            Self::StoppedProcess(id, _) => RecordKey::StoppedProcess(*id),
+            Self::AbsenceTimeouts(_) => RecordKey::AbsenceTimeouts,
             Self::ReplicaCount(_) => RecordKey::ReplicaCount,
             Self::Epoch(version, _) => RecordKey::Epoch(*version),
         }
@@ -122,6 +130,11 @@ impl Record {
             }
             Self::RefusedTries(id, tries) => write_entry(&mut map.refused_tries, id, tries),
             Self::Epoch(version, id) => write_entry(&mut map.epochs.0, version, id),
+            Self::StoppedProcess(id, version) => write_entry(&mut map.stopped_processes, id, version),
+            Self::AbsenceTimeouts(timeouts) => {
+                map.absence_timeouts = timeouts;
+                false
+            }
             Self::ReplicaCount(count) => {
                 map.replica_count = count;
                 false
@@ -138,7 +151,9 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let refused_tries = map.refused_tries.keys().copied().map(RecordKey::RefusedTries);
     let epochs = map.epochs.0.keys().copied().map(RecordKey::Epoch);
     let table_keys = tables.chain(deleted_tables).chain(refused_tries);
-    nodes.chain(groups).chain(table_keys).chain(epochs).chain([RecordKey::ReplicaCount])
+    let stops = map.stopped_processes.keys().copied().map(RecordKey::StoppedProcess);
+    let singletons = [RecordKey::ReplicaCount, RecordKey::AbsenceTimeouts];
+    nodes.chain(groups).chain(table_keys).chain(epochs).chain(stops).chain(singletons)
 }
 
 /// The fields of the map that are not records. Every delta has them.

@@ -32,6 +32,8 @@ use std::time::Duration;
 
 /// How long a shutdown waits for acknowledged transactions to finish. Recovery finishes the rest.
 const SHUTDOWN_COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// A stopping node waits this long for the controller to record its stop.
+const STOP_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) enum Input {
     Peer(Received<Message>),
@@ -181,14 +183,15 @@ impl Node {
     pub fn begin_shutdown(&mut self) {
         self.shutdown_started_at.get_or_insert(self.now);
         self.host.begin_shutdown();
+        self.agent.announce_stop(self.now);
     }
 
     /// Returns whether the process can exit without causing an election or a recovery. The caller bounds its wait.
     pub fn is_shutdown_complete(&self) -> bool {
-        let has_waited = |started_at| self.now - started_at >= SHUTDOWN_COMMIT_TIMEOUT;
+        let has_waited = |timeout| self.shutdown_started_at.is_some_and(|started_at| self.now - started_at >= timeout);
         self.host.is_shutdown_finished()
-            && (self.router.get_call_count() <= self.call_origins.len()
-                || self.shutdown_started_at.is_some_and(has_waited))
+            && (self.router.get_call_count() <= self.call_origins.len() || has_waited(SHUTDOWN_COMMIT_TIMEOUT))
+            && (!self.agent.is_announcing_stop(self.now) || has_waited(STOP_ANNOUNCEMENT_TIMEOUT))
     }
 
     /// Processes the queued inputs and the timers, and appends the results to `output`. `now` must be read after the

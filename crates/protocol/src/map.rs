@@ -44,6 +44,21 @@ impl Default for ClusterSettings {
     }
 }
 
+/// How long a down node that is likely to return keeps its replicas, if that exceeds the replacement timeout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AbsenceTimeouts {
+    /// For a node whose process announced its stop.
+    pub clean_stop: Duration,
+    /// For a node that is down together with a large part of its zone.
+    pub zone_outage: Duration,
+}
+
+impl Default for AbsenceTimeouts {
+    fn default() -> Self {
+        Self { clean_stop: Duration::from_secs(10 * 60), zone_outage: Duration::from_secs(30 * 60) }
+    }
+}
+
 /// The membership state of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -193,6 +208,10 @@ pub struct ClusterMap {
     pub replica_count: u8,
     /// All nodes.
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    /// The processes that announced their stop and have not run since, each with the version that recorded the stop.
+    pub stopped_processes: BTreeMap<NodeId, u64>,
+    /// The delays of repairs after a clean stop and during a zone outage.
+    pub absence_timeouts: AbsenceTimeouts,
     /// All groups, the controller included.
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// All tables, the ledger included.

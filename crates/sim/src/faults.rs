@@ -56,10 +56,11 @@ pub(crate) enum Fault {
     AddMachine,
     DrainMachine,
     RestartRemovedNode,
+    InterruptRepair,
 }
 
 impl Fault {
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 31] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
@@ -90,6 +91,7 @@ impl Fault {
         Self::AddMachine,
         Self::DrainMachine,
         Self::RestartRemovedNode,
+        Self::InterruptRepair,
     ];
 
     /// Faults that leave the cluster available are more frequent, so that most of a run carries traffic.
@@ -114,6 +116,7 @@ impl Fault {
                 | Self::DestroyMachine
                 | Self::DrainMachine
                 | Self::RestartRemovedNode
+                | Self::InterruptRepair
         )
     }
 }
@@ -230,7 +233,8 @@ impl Injection {
             }
             Fault::DrainMachine if can_retire => self.drain_machine().await,
             Fault::RestartRemovedNode => self.restart_removed_node().await,
-            Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine => {}
+            Fault::InterruptRepair if can_retire => self.interrupt_repair().await,
+            Fault::AddMachine | Fault::DestroyMachine | Fault::DrainMachine | Fault::InterruptRepair => {}
         }
         Ok(())
     }
@@ -433,6 +437,21 @@ impl Injection {
         simulation.sleep_for(self.duration).await;
         simulation.replace_disk(index);
         simulation.wait_until_replicated(None).await;
+    }
+
+    /// Brings a machine back in the middle of its repair, with its current disk, an old one or an empty one.
+    async fn interrupt_repair(&mut self) {
+        self.duration /= 4;
+        let stall_duration = self.duration + choose_duration(&mut self.rng, 300.0..6e3);
+        self.simulation.start_stalled_repair(self.machine, stall_duration).await;
+        match self.rng.u8(..4) {
+            0 => self.damage_disk(Fault::EraseDisk).await,
+            1 => self.damage_disk(Fault::RestoreOldDisk).await,
+            _ => {
+                self.stop_machines(&[self.machine], Termination::Crash).await;
+                self.simulation.wait_until_replicated(None).await;
+            }
+        }
     }
 
     async fn retire_machine(&mut self) {

@@ -12,6 +12,7 @@ mod operator;
 mod partial_partition;
 mod placement;
 mod profile;
+mod repairs;
 mod scale;
 mod scenario;
 mod simulation;

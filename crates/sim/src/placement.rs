@@ -68,8 +68,17 @@ fn check_processes(map: &ClusterMap) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether a voter that the old target lacked is in the new one.
+fn has_canceled_move(old_map: &ClusterMap, new_map: &ClusterMap) -> bool {
+    new_map.groups.values().any(|group| {
+        let Some(old_group) = old_map.groups.get(&group.id) else { return false };
+        let mut leaving_ids = old_group.members.iter().filter(|id| !old_group.target_members.contains(id));
+        leaving_ids.any(|node_id| group.members.contains(node_id) && group.target_members.contains(node_id))
+    })
+}
+
 impl Simulation {
-    fn find_latest_map(&self) -> Option<Arc<ClusterMap>> {
+    pub fn find_latest_map(&self) -> Option<Arc<ClusterMap>> {
         let world = self.get_world();
         let processes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
         processes.map(|process| process.get_node().get_map()).max_by_key(|map| map.version).cloned()
@@ -84,6 +93,9 @@ impl Simulation {
                 check_change(&old_map, &new_map, DomainKind::Zone)?;
                 check_replica_counts(&old_map, &new_map)?;
                 check_processes(&new_map)?;
+                if has_canceled_move(&old_map, &new_map) {
+                    self.count_branch("move canceled");
+                }
                 old_map = new_map;
             }
             self.sleep_for(CHECK_INTERVAL).await;

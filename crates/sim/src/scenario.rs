@@ -107,6 +107,7 @@ impl Simulation {
         };
         try_join(initialization, inject_faults(self.clone(), self.profile.bootstrap_fault_duration, false)).await?;
         self.wait_until_replicated(None).await;
+        self.shorten_repair_timeouts().await;
         Workloads::create_tables(self).await
     }
 

@@ -22,6 +22,7 @@ const BRANCH_NAMES: &[&str] = &[
     "machine destroyed",
     "machine drained",
     "manifest expired",
+    "move canceled",
     "node removed",
     "old disk restored",
     "rejoin waited for a lost node",

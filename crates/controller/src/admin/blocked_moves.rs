@@ -1,7 +1,7 @@
-//! Explains the repairs and drains that wait for a node in another failure domain.
+//! Explains the repairs and drains that wait for a node in another failure domain, or for disk space.
 
 use crate::failure_domains::{DomainLevel, FailureDomains};
-use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord, NodeState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,12 +17,25 @@ pub enum MoveKind {
     Drain,
 }
 
-/// Replicas that no available node may take, because it would share a failure domain with another member.
+/// Why no available node may take a replica.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BlockCause {
+    /// Each would share a failure domain with another member.
+    #[default]
+    FailureDomain,
+    /// Those that the failure domains allow lack the space.
+    DiskSpace,
+}
+
+/// Replicas that no available node may take.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct BlockedMove {
     pub kind: MoveKind,
-    /// The widest kind of domain that the cluster lacks.
+    #[serde(default)]
+    pub cause: BlockCause,
+    /// The widest kind of domain that the cluster lacks, or in which it lacks space.
     pub level: DomainLevel,
     /// The nodes that keep the replicas meanwhile. It is empty for groups that have lost a member altogether.
     pub node_ids: Vec<NodeId>,
@@ -39,13 +52,28 @@ fn format_nodes(node_ids: &[NodeId]) -> String {
     if names.is_empty() { "a removed node".into() } else { format!("node {}", names.join(", ")) }
 }
 
-fn format_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]) -> String {
-    let nodes = format_nodes(node_ids);
-    let (subject, alternative) = match kind {
+fn format_space_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId], group_count: usize) -> String {
+    let (subject, alternative) = describe_kind(kind, node_ids);
+    let location = if level == DomainLevel::Zone { " in the zone that lacks the replicas" } else { "" };
+    format!(
+        "The {subject} of {} waits, because no node that may take the replicas of {group_count} of its groups has the \
+         disk space. Add a node or enlarge a volume{location}{alternative}.",
+        format_nodes(node_ids)
+    )
+}
+
+/// Returns the name of the move, and the remedy that makes it unnecessary.
+fn describe_kind(kind: MoveKind, node_ids: &[NodeId]) -> (&'static str, &'static str) {
+    match kind {
         MoveKind::Repair if node_ids.is_empty() => ("repair", ""),
         MoveKind::Repair => ("repair", ", or start the nodes that are down"),
         MoveKind::Drain => ("drain", ", or cancel the drain"),
-    };
+    }
+}
+
+fn format_domain_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]) -> String {
+    let nodes = format_nodes(node_ids);
+    let (subject, alternative) = describe_kind(kind, node_ids);
     let (preposition, domain) = match level {
         DomainLevel::Zone => ("in", "zone"),
         DomainLevel::Machine => ("on", "machine"),
@@ -66,18 +94,20 @@ fn format_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]) -> St
 
 /// Returns why the drain of the process `node_id` cannot finish, if it cannot.
 pub(crate) fn explain_blocked_drain(map: &ClusterMap, node_id: NodeId) -> Option<String> {
-    let mut moves = list_blocked_moves(map, &FailureDomains::new(map), 0).into_iter();
+    let mut moves = list_blocked_moves(map, &FailureDomains::new(map), 0, |_, _| true).into_iter();
     moves
         .find(|blocked| blocked.kind == MoveKind::Drain && blocked.node_ids.contains(&node_id))
         .map(|blocked| blocked.message)
 }
 
+/// `has_space` returns whether a group's replica fits on a node.
 pub(super) fn list_blocked_moves(
     map: &ClusterMap,
     domains: &FailureDomains<'_>,
     full_replica_count: usize,
+    has_space: impl Fn(GroupId, &NodeRecord) -> bool,
 ) -> Vec<BlockedMove> {
-    let mut blocked: BTreeMap<(MoveKind, DomainLevel), (BTreeSet<NodeId>, BTreeSet<GroupId>)> = BTreeMap::new();
+    let mut blocked: BTreeMap<_, (BTreeSet<NodeId>, BTreeSet<GroupId>)> = BTreeMap::new();
     for group in map.groups.values() {
         let members = group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id));
         let mut old_nodes: Vec<_> = members.filter(|node| !node.can_receive_replicas()).map(Some).collect();
@@ -85,19 +115,29 @@ pub(super) fn list_blocked_moves(
             old_nodes.push(None);
         }
         for old_node in old_nodes {
-            let constraints = domains.list_constraints(&group.target_members, old_node.map(|node| node.id));
-            let Some(constraint) = constraints.iter().find(|constraint| !constraint.is_satisfiable) else { continue };
+            let old_member = old_node.map(|node| node.id);
+            let constraints = domains.list_constraints(&group.target_members, old_member);
+            let mut destinations = domains.iterate_destinations(&group.target_members, old_member);
+            let (cause, level) = match constraints.iter().find(|constraint| !constraint.is_satisfiable) {
+                Some(constraint) => (BlockCause::FailureDomain, constraint.level),
+                None if destinations.any(|node| has_space(group.id, node)) => continue,
+                None => (BlockCause::DiskSpace, constraints[0].level),
+            };
             let is_draining = old_node.is_some_and(|node| node.state == NodeState::Draining);
             let kind = if is_draining { MoveKind::Drain } else { MoveKind::Repair };
-            let (node_ids, group_ids) = blocked.entry((kind, constraint.level)).or_default();
+            let (node_ids, group_ids) = blocked.entry((kind, cause, level)).or_default();
             node_ids.extend(old_node.map(|node| node.process_id));
             group_ids.insert(group.id);
         }
     }
-    let build_move = |((kind, level), (node_ids, group_ids))| {
+    let build_move = |((kind, cause, level), (node_ids, group_ids))| {
         let node_ids = Vec::from_iter(node_ids);
         let group_ids = Vec::from_iter(group_ids);
-        BlockedMove { message: format_message(kind, level, &node_ids), kind, level, node_ids, group_ids }
+        let message = match cause {
+            BlockCause::FailureDomain => format_domain_message(kind, level, &node_ids),
+            BlockCause::DiskSpace => format_space_message(kind, level, &node_ids, group_ids.len()),
+        };
+        BlockedMove { kind, cause, level, node_ids, group_ids, message }
     };
     blocked.into_iter().map(build_move).collect()
 }

@@ -5,6 +5,7 @@ use super::find_leaders;
 use super::types::{ClusterStatus, GroupHealth, GroupStatus, NodeStatus};
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
+use crate::planner::ArrivingBytes;
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, NodeId, NodeRecord, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -101,6 +102,12 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let tables: BTreeSet<String> = map.iterate_user_tables().map(|table| table.name.clone()).collect();
     let count_groups = |health| groups.iter().filter(|group| group.health == health).count() as u32;
     let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
+    let get_size_bytes = |group_id| leaders.get(&group_id).map_or(0, |(_, group)| group.load.size_bytes);
+    let arriving_bytes = ArrivingBytes::new(map, get_size_bytes);
+    let has_space = |group_id, node: &NodeRecord| {
+        let disk = descriptions.get(&node.id).map(|description| description.disk).unwrap_or_default();
+        arriving_bytes.can_admit_copy(node.process_id, disk, get_size_bytes(group_id))
+    };
     ClusterStatus {
         cluster_id: format!("{:x}", map.cluster_id),
         map_version: map.version,
@@ -119,7 +126,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         nodes,
         groups,
         tables: tables.into_iter().collect(),
-        blocked_moves: list_blocked_moves(map, &domains, replica_count),
+        blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space),
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
         is_superseded: false,

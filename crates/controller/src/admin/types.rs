@@ -45,10 +45,24 @@ pub enum AdminRequest {
     CancelDrain { node_id: NodeId },
     /// Declares a down node permanently lost. It needs no quorum. Answered by `Message`.
     RemoveNode { node_id: NodeId },
+    /// Changes how long repairs wait for a node that is down. Answered by `Message`, which states all timeouts.
+    SetRepairTimeouts(RepairTimeouts),
     /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
     CheckReplicas,
     /// Reads the wall clocks of up to three machines. Answered by `Time`.
     Time,
+}
+
+/// A change of the times for which a down node keeps its replicas. A timeout that is `None` stays as it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RepairTimeouts {
+    /// For any node. It is also the minimum of the other two.
+    pub failure_seconds: Option<u32>,
+    /// For a node whose process announced its stop.
+    pub clean_stop_seconds: Option<u32>,
+    /// For a node that is down together with a large part of its zone.
+    pub zone_outage_seconds: Option<u32>,
 }
 
 impl AdminRequest {

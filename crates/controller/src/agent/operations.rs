@@ -123,6 +123,7 @@ fn finish_change(group_id: GroupId, message: String, response: Option<GroupRespo
                 Some(reason) => format!("{message}; WARNING: {reason}"),
                 None => message,
             }),
+            ControllerResponse::RepairTimeouts(result) => result,
             ControllerResponse::Catalog { response: CatalogResponse::Table(_), .. } => Ok(message),
             _ => Err("the table was deleted".into()),
         },
@@ -284,6 +285,10 @@ impl Agent {
             }
             AdminRequest::DrainNode { node_id } => self.start_drain(node_id, true),
             AdminRequest::CancelDrain { node_id } => self.start_drain(node_id, false),
+            AdminRequest::SetRepairTimeouts(timeouts) => {
+                let request = ControllerRequest::SetRepairTimeouts(timeouts).to_group_request();
+                start_change(GroupId::CONTROLLER, request, String::new())
+            }
             AdminRequest::RemoveNode { node_id } => {
                 self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
             }

@@ -42,6 +42,7 @@ pub(super) struct Reporting {
     report_interval: Duration,
     frequent_report_load: f64,
     usage: ThreadUsage,
+    is_stopping: bool,
     /// The time of the controller's last update, and whether it found the cluster fully replicated.
     last_update: Option<(MonotonicTime, bool)>,
     /// That update found a leader in every active group.
@@ -81,6 +82,25 @@ impl Agent {
         if std::mem::replace(&mut self.config.node.degradation, degradation) != degradation {
             self.reporting.reported_groups = None;
         }
+    }
+
+    /// Tells the controller that the process is shutting down cleanly, so that its replicas are not rebuilt at once.
+    pub fn announce_stop(&mut self, now: MonotonicTime) {
+        let node = &self.config.node;
+        if node.id == node.process_id && !node.is_gateway_only {
+            self.reporting.is_stopping = true;
+            self.reporting.reported_groups = None;
+            self.reporting.next_poll_at = now;
+        }
+    }
+
+    /// Returns whether a reachable controller has yet to record the stop that [`Self::announce_stop`] announced.
+    pub fn is_announcing_stop(&self, now: MonotonicTime) -> bool {
+        let node_id = self.config.node.id;
+        self.reporting.is_stopping
+            && self.is_controller_reachable(now)
+            && !self.get_map().is_node_removed(node_id)
+            && !self.get_map().stopped_processes.contains_key(&node_id)
     }
 
     /// Returns when the controller last brought the map up to date, or the start of time if it has not.
@@ -134,6 +154,7 @@ impl Agent {
                 controller_members: self.get_map().get_controller_members().to_vec(),
                 disk: node.get_disk_space(),
                 usage: self.reporting.usage,
+                is_stopping: self.reporting.is_stopping,
                 groups: groups.clone(),
                 removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
             };

@@ -8,6 +8,7 @@ mod catalog;
 mod membership;
 mod publication;
 mod refused_writes;
+mod repair_timeouts;
 mod state;
 mod table_changes;
 
@@ -65,8 +66,11 @@ impl Controller {
         state.start_epoch(context);
         Self {
             deletion_times: state.get_map().deleted_tables.keys().map(|&table_id| (context.now, table_id)).collect(),
+            observations: Observations {
+                unreported_nodes: state.get_map().nodes.keys().copied().collect(),
+                ..Observations::default()
+            },
             state,
-            observations: Observations::default(),
             group_reports: FxHashMap::default(),
             unsent_creations: FxHashMap::default(),
             balancer: LoadBalancer::default(),
@@ -96,6 +100,7 @@ impl Controller {
         self.create_ledger_if_due();
         self.finish_deletions(now);
         self.expire_deleted_names(now);
+        self.delete_obsolete_stops();
         if self.record_expiry.expire_records(context.store, now) {
             self.expire_refusal_dates(context.store);
         }
@@ -103,9 +108,11 @@ impl Controller {
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
         if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {
             self.last_placement_at = now;
+            self.observations.absences.update_nodes(now, self.state.get_map(), &self.observations.nodes);
             for placement_move in plan_placement(self.state.get_map(), &self.observations) {
                 self.apply_placement_move(now, placement_move);
             }
+            self.observations.absences.update_moves(self.state.get_map());
             self.is_fully_replicated = self.check_full_replication();
             self.is_available = self.check_availability();
         }
@@ -213,7 +220,15 @@ impl GroupLeader for Controller {
             Some(ControllerRequest::Report(report)) => {
                 let node_id = report.node.id;
                 let map_position = report.map_position;
+                let is_stopping = report.is_stopping;
+                self.has_changed |= self.observations.unreported_nodes.remove(&node_id);
+                self.apply_stop_report(&report);
                 self.apply_report(context.now, report);
+                if is_stopping {
+                    // The process waits for the version that records its stop.
+                    self.has_changed |= self.state.has_pending_changes();
+                    self.state.write_version(context);
+                }
                 self.send_update(context, request_id, node_id, map_position);
             }
             Some(ControllerRequest::Watch(watch)) if self.has_update(&watch) => {
@@ -231,6 +246,12 @@ impl GroupLeader for Controller {
                 let result = result.map(|()| explain_blocked_drain(self.state.get_map(), node_id));
                 self.state.write_version(context);
                 reply_confirmed(context, request_id, &ControllerResponse::Drain(result));
+                self.answer_watches(context);
+            }
+            Some(ControllerRequest::SetRepairTimeouts(timeouts)) => {
+                let result = self.set_repair_timeouts(timeouts);
+                self.state.write_version(context);
+                reply_confirmed(context, request_id, &ControllerResponse::RepairTimeouts(result));
                 self.answer_watches(context);
             }
             None => {

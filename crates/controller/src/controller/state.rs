@@ -7,11 +7,12 @@ use super::table_changes::TableChangeLog;
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    ClusterMap, Column, Effect, GroupId, GroupRecord, GroupStore, LeaderContext, NodeId, NodeRecord, NodeState,
-    TableRecord, decode_stored, encode,
+    AbsenceTimeouts, ClusterMap, Column, Effect, GroupId, GroupRecord, GroupStore, LeaderContext, NodeId, NodeRecord,
+    NodeState, TableRecord, decode_stored, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 /// One key, which holds the map's header and the next group id.
 const HEADER_COLUMN: Column = Column(0);
@@ -142,6 +143,12 @@ impl MapState {
     pub fn put_record(&mut self, record: Record) {
         self.pending_keys.insert(record.get_key());
         record.write_to(&mut self.map);
+    }
+
+    pub fn put_repair_timeouts(&mut self, replacement_timeout: Duration, absence_timeouts: AbsenceTimeouts) {
+        // The settings are in the header, which the version of the record carries.
+        self.map.settings.replacement_timeout = replacement_timeout;
+        self.put_record(Record::AbsenceTimeouts(absence_timeouts));
     }
 
     pub fn put_node(&mut self, node: NodeRecord) {

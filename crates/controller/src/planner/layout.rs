@@ -1,7 +1,7 @@
 //! An index of the target placement that finds the best node for a replica without visiting every node.
 
 use super::shards::count_common_shards;
-use super::{NodeObservation, Observations};
+use super::{ArrivingBytes, NodeObservation, Observations};
 use crate::DiskSpace;
 use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
@@ -33,8 +33,11 @@ pub(super) struct NodeSlot {
     pub id: NodeId,
     /// It is up, and is not gateway-only.
     pub is_up: bool,
-    /// It is lost, draining or removed.
-    pub must_evacuate: bool,
+    pub is_down: bool,
+    /// It has been silent for the replacement timeout.
+    pub is_lost: bool,
+    /// It is down, and within its timeout for a clean stop or a zone outage.
+    pub is_expected: bool,
     /// It is draining, removed, superseded or gateway-only.
     pub is_leaving: bool,
     /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
@@ -42,6 +45,9 @@ pub(super) struct NodeSlot {
     pub is_degraded: bool,
     pub degraded_duration: Duration,
     pub disk: DiskSpace,
+    /// Its last report, or `None` before the first. Unlike `disk`, it lacks the space that leaving replicas will free.
+    reported_disk: Option<DiskSpace>,
+    process_id: NodeId,
     /// Below [`Layout::get_shard_count`].
     pub shard_index: usize,
     /// Replicas of data groups.
@@ -73,6 +79,7 @@ impl NodeSlot {
 pub(super) struct Cost {
     /// For each [`DomainLevel`], the members in the same domain.
     pub conflicts: [usize; 3],
+    /// The volume has no room to grow. Only a replica without items is admitted to it.
     pub lacks_space: bool,
     pub is_degraded: bool,
     pub peer_excess: usize,
@@ -94,6 +101,7 @@ struct Candidates {
 pub(super) struct Layout<'a> {
     pub failure_domains: FailureDomains<'a>,
     pub nodes: Vec<NodeSlot>,
+    arriving_bytes: ArrivingBytes,
     /// Few enough nodes are degraded for the others to take their replicas.
     can_replace_degraded_nodes: bool,
     degraded_timeout: Duration,
@@ -126,15 +134,20 @@ impl<'a> Layout<'a> {
                     || node.is_gateway_only
                     || superseded_nodes.contains(&node.id);
                 let observation = observations.nodes.get(&node.id);
+                let disk = observations.get_disk(node.id);
                 NodeSlot {
                     id: node.id,
                     is_up: node.can_receive_replicas(),
-                    must_evacuate: is_leaving || observation.is_some_and(|node| node.is_lost),
+                    is_down: node.state == NodeState::Down,
+                    is_lost: observation.is_some_and(|node| node.is_lost),
+                    is_expected: observations.absences.is_expected(node.id),
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
                     is_degraded: node.degradation.is_some(),
                     degraded_duration: observation.map_or(Duration::ZERO, get_degraded_duration),
-                    disk: observations.get_disk(node.id),
+                    disk,
+                    reported_disk: (!observations.unreported_nodes.contains(&node.id)).then_some(disk),
+                    process_id: node.process_id,
                     shard_index: node.shard_index as usize % shard_count,
                     domains: [
                         intern_name(&mut zone_indexes, &node.zone),
@@ -152,7 +165,9 @@ impl<'a> Layout<'a> {
         let candidates = Candidates { zones: vec![BTreeSet::new(); zone_indexes.len()], zone_order: BTreeSet::new() };
         let up_nodes = nodes.iter().filter(|node| node.is_up);
         let degraded_count = up_nodes.clone().filter(|node| node.is_degraded).count();
+        let get_size_bytes = |group_id| observations.groups.get(&group_id).map_or(0, |group| group.load.size_bytes);
         let mut layout = Self {
+            arriving_bytes: ArrivingBytes::new(map, get_size_bytes),
             failure_domains: FailureDomains::new(map),
             can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
             degraded_timeout: map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR,
@@ -217,6 +232,20 @@ impl<'a> Layout<'a> {
         zone_order.extend(zone.first().map(|&(fill, _)| (fill, slot.get_zone())));
     }
 
+    /// Records that `leader` starts to copy a replica of `size_bytes` to `node`.
+    pub fn add_copy(&mut self, leader: NodeIndex, node: NodeIndex, size_bytes: u64) {
+        self.update_node(node, |slot| slot.incoming_count += 1);
+        self.nodes[leader].outgoing_count += 1;
+        self.arriving_bytes.add_copy(self.nodes[node].process_id, size_bytes);
+    }
+
+    /// Returns whether a replica of `size_bytes` is known to fit on the volume of `node`.
+    fn can_admit_copy(&self, node: NodeIndex, size_bytes: u64) -> bool {
+        let slot = &self.nodes[node];
+        let has_space = |disk| self.arriving_bytes.can_admit_copy(slot.process_id, disk, size_bytes);
+        slot.reported_disk.map_or(size_bytes == 0, has_space)
+    }
+
     fn link_peers(&mut self, node: NodeIndex, members: &[NodeIndex], is_added: bool) {
         for (from, to) in members.iter().flat_map(|&member| [(node, member), (member, node)]) {
             let peers = &mut self.nodes[from].peers;
@@ -272,7 +301,7 @@ impl<'a> Layout<'a> {
         self.nodes[node].is_degraded && self.nodes[node].degraded_duration >= timeout
     }
 
-    pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex], size_bytes: u64) -> Cost {
+    pub fn compute_cost(&self, node: NodeIndex, members: &[NodeIndex]) -> Cost {
         let slot = &self.nodes[node];
         let mut new_peer_count = 0;
         let mut peer_excess = 0;
@@ -286,8 +315,7 @@ impl<'a> Layout<'a> {
         }
         Cost {
             conflicts: DomainLevel::ALL.map(|level| self.count_conflicts(level, node, members)),
-            // The disk must also take the replicas that are arriving, and a compaction of this one.
-            lacks_space: !slot.disk.has_space_for(size_bytes.saturating_mul(2 + u64::from(slot.incoming_count))),
+            lacks_space: !slot.disk.has_space_for(0),
             is_degraded: slot.is_degraded,
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
@@ -299,7 +327,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Returns the cheapest accepted addition to `members` that has `shard_index`, among their peers and the emptiest
-    /// nodes of a few zones.
+    /// nodes of a few zones. The node has space for `size_bytes`.
     pub fn choose_node(
         &self,
         members: &[NodeIndex],
@@ -327,6 +355,23 @@ impl<'a> Layout<'a> {
             .map(|&(peer, _)| peer)
             .filter(|&peer| self.nodes[peer].is_up && self.nodes[peer].shard_index == shard_index)
             .filter(is_in_other_process);
-        emptiest_nodes.chain(peers).map(|node| self.compute_cost(node, members, size_bytes)).filter(accept).min()
+        let nodes = emptiest_nodes.chain(peers).filter(|&node| self.can_admit_copy(node, size_bytes));
+        nodes.map(|node| self.compute_cost(node, members)).filter(accept).min()
+    }
+
+    /// Returns the cost of every node with `shard_index` that has space for `size_bytes`, and shares no domain of `level`
+    /// with `members`. Unlike [`Self::choose_node`], it finds a large volume that already has many replicas.
+    pub fn iterate_all_costs(
+        &self,
+        members: &[NodeIndex],
+        shard_index: usize,
+        size_bytes: u64,
+        level: DomainLevel,
+    ) -> impl Iterator<Item = Cost> {
+        (self.candidates[shard_index].zones.iter().flatten())
+            .map(|&(_, node)| node)
+            .filter(move |&node| !members.contains(&node) && self.count_conflicts(level, node, members) == 0)
+            .filter(move |&node| self.can_admit_copy(node, size_bytes))
+            .map(|node| self.compute_cost(node, members))
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every optional move lowers a cost that no other move raises, so nothing moves back and forth.
 
+mod absences;
 mod capacity;
 mod layout;
 mod leaders;
@@ -10,13 +11,16 @@ mod noise;
 mod placement;
 mod shards;
 mod successors;
+mod volumes;
 
+pub use absences::Absences;
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};
+pub(crate) use volumes::ArrivingBytes;
 
 use crate::{DiskSpace, ThreadUsage};
 use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// What the nodes have recently reported. It is not replicated.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +29,10 @@ pub struct Observations {
     pub nodes: FxHashMap<NodeId, NodeObservation>,
     /// The groups whose leaders report.
     pub groups: FxHashMap<GroupId, GroupObservation>,
+    /// The nodes that have not reported to this controller yet, so that their free space is unknown.
+    pub unreported_nodes: FxHashSet<NodeId>,
+    /// The down nodes that are expected to return, and the moves that replace down nodes.
+    pub absences: Absences,
 }
 
 /// The latest report of a node.

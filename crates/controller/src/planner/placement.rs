@@ -3,12 +3,14 @@
 //! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
 //! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes
 //! and degraded nodes, the spread of replica counts, and peers.
+//!
+//! Invariant: a group waits for a down member only while all its other members are healthy.
 
-use super::Observations;
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
 use super::leaders::balance_leaders;
 use super::shards::assign_shard_indexes;
 use super::successors::{Succession, spread_successors};
+use super::{Absences, Observations};
 use crate::failure_domains::get_planned_replica_count;
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
@@ -54,8 +56,8 @@ impl GroupPlan<'_> {
         self.target.insert(position, node);
     }
 
-    /// Puts the cheapest accepted node in the place of `old_node`, or adds it, if the failure domains and the move
-    /// limits allow.
+    /// Puts the cheapest accepted node in the place of `old_node`, or adds it, if the failure domains, the move
+    /// limits and the disk space allow.
     fn replace_member(
         &mut self,
         layout: &mut Layout<'_>,
@@ -71,10 +73,15 @@ impl GroupPlan<'_> {
             |cost: &Cost| constraints.iter().all(|constraint| cost.conflicts[constraint.level as usize] == 0);
         let old_position = self.target.iter().position(|&member| Some(member) == old_node);
         old_node.into_iter().for_each(|node| self.remove_member(layout, node));
-        let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target, 0));
+        let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target));
         let is_accepted =
             |cost: &Cost| Some(cost.node) != old_node && is_allowed(cost) && accept(cost, old_cost.as_ref());
         let mut choice = layout.choose_node(&self.target, self.shard_index, self.size_bytes, is_accepted);
+        let is_mandatory = old_node.is_none_or(|node| !layout.nodes[node].is_up);
+        if choice.is_none() && is_mandatory && constraints.iter().all(|constraint| constraint.is_satisfiable) {
+            let costs = layout.iterate_all_costs(&self.target, self.shard_index, self.size_bytes, constraints[0].level);
+            choice = costs.filter(is_accepted).min();
+        }
         if let Some(best) = choice.filter(|_| self.record.id == GroupId::CONTROLLER) {
             // A data group on two of the controller's nodes would lose its quorum together with the controller.
             let is_separate = |cost: &Cost| {
@@ -93,8 +100,7 @@ impl GroupPlan<'_> {
             return false;
         };
         self.insert_member(layout, self.target.len(), cost.node);
-        layout.update_node(cost.node, |slot| slot.incoming_count += 1);
-        layout.nodes[self.leader].outgoing_count += 1;
+        layout.add_copy(self.leader, cost.node, self.size_bytes);
         self.is_settled = false;
         true
     }
@@ -118,6 +124,43 @@ impl GroupPlan<'_> {
     /// Returns whether `node` has no replica yet, and shares a domain with another target although an unused one is up.
     fn is_arriving_colocated(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
         !self.record.members.contains(&layout.nodes[node].id) && layout.has_avoidable_conflict(node, &self.target)
+    }
+
+    fn is_healthy_voter(&self, node_id: NodeId) -> bool {
+        !self.lagging_voters.contains(&node_id) && !self.full_voters.contains(&node_id)
+    }
+
+    /// Returns whether `node` is down, and the group waits for it no longer.
+    fn is_repair_due(&self, layout: &Layout<'_>, node: NodeIndex, replica_count: usize) -> bool {
+        let slot = &layout.nodes[node];
+        let members = &self.record.members;
+        let other_count = members.iter().filter(|&&id| id != slot.id && self.is_healthy_voter(id)).count();
+        let has_second_impaired_member = other_count + 1 < replica_count;
+        // Only a complete replica is worth the longer timeouts.
+        let is_expected = slot.is_expected && members.contains(&slot.id);
+        (slot.is_lost && !is_expected) || (slot.is_down && has_second_impaired_member)
+    }
+
+    /// Puts each voter that was replaced while it was down back in the target, instead of an unfinished copy. The voter
+    /// must be healthy again, so a node that keeps crashing, or whose old disk has not caught up, cancels nothing.
+    fn cancel_repairs(&mut self, layout: &mut Layout<'_>, absences: &Absences) {
+        let record = self.record;
+        for &node_id in record.members.iter().filter(|&&node_id| absences.was_replaced_while_down(record.id, node_id)) {
+            let Some(node) = layout.find_index(node_id) else { continue };
+            if !layout.nodes[node].is_up || !self.is_healthy_voter(node_id) || self.target.contains(&node) {
+                continue;
+            }
+            let is_replacement = |&destination: &NodeIndex| {
+                let others = Vec::from_iter(self.target.iter().copied().filter(|&member| member != destination));
+                let [returned, arriving] = [node, destination].map(|node| layout.compute_cost(node, &others).conflicts);
+                !record.members.contains(&layout.nodes[destination].id)
+                    && returned.into_iter().zip(arriving).all(|(returned, arriving)| returned <= arriving)
+            };
+            if let Some(destination) = self.target.iter().copied().find(is_replacement) {
+                self.remove_member(layout, destination);
+                self.insert_member(layout, self.target.len(), node);
+            }
+        }
     }
 
     fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
@@ -147,7 +190,7 @@ impl GroupPlan<'_> {
             }
             if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {
                 self.remove_member(layout, node);
-            } else if slot.must_evacuate {
+            } else if slot.is_leaving || self.is_repair_due(layout, node, replica_count) {
                 self.replace_member(layout, Some(node), |_, _| true);
             } else if self.is_out_of_space(layout, node) {
                 if self.replace_member(layout, Some(node), has_room) {
@@ -254,6 +297,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
     }
     choose_shard_indexes(&mut plans, map, &layout);
 
+    plans.iter_mut().for_each(|plan| plan.cancel_repairs(&mut layout, &observations.absences));
     plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout, replica_count));
     let data_plans = plans.iter().filter(|plan| plan.record.id != GroupId::CONTROLLER);
     data_plans.for_each(|plan| leader_counts[plan.target[0]] += 1);

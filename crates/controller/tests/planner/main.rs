@@ -3,6 +3,7 @@
 mod failure_domains;
 mod full_disks;
 mod model;
+mod repairs;
 mod shards;
 mod slow_nodes;
 

@@ -6,7 +6,7 @@ use crate::options::parse_size;
 use crate::report;
 use anyhow::{Result, ensure};
 use clap::value_parser;
-use coppicedb_controller::{AdminRequest, Confirmation};
+use coppicedb_controller::{AdminRequest, Confirmation, RepairTimeouts};
 use coppicedb_protocol::{GroupId, NodeId, PartitionId};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Write, stdout};
@@ -66,6 +66,19 @@ pub enum AdminCommand {
         /// Id of the node, from `coppice status`
         node_id: u64,
     },
+    /// Set how long a down node keeps its replicas before they are rebuilt elsewhere; prints all three timeouts
+    #[command(after_help = "Example:\n  coppice admin set-repair-timeouts --clean-stop-timeout 1200")]
+    SetRepairTimeouts {
+        /// Seconds after a node fails; a new cluster has 30
+        #[arg(long, env = "COPPICE_FAILURE_TIMEOUT", value_name = "SECONDS")]
+        failure_timeout: Option<u32>,
+        /// Seconds after a node stops on SIGTERM or SIGINT; a new cluster has 600
+        #[arg(long, env = "COPPICE_CLEAN_STOP_TIMEOUT", value_name = "SECONDS")]
+        clean_stop_timeout: Option<u32>,
+        /// Seconds after over a tenth of a zone's machines, and at least two, go down; a new cluster has 1800
+        #[arg(long, env = "COPPICE_ZONE_OUTAGE_TIMEOUT", value_name = "SECONDS")]
+        zone_outage_timeout: Option<u32>,
+    },
     /// Compare the checksums of each group's replicas; exits with 1 unless all are equal
     #[command(after_help = "Example:\n  coppice admin check-replicas --json")]
     CheckReplicas,
@@ -88,6 +101,13 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         AdminCommand::DrainNode { node_id, cancel: false } => AdminRequest::DrainNode { node_id: NodeId(node_id) },
         AdminCommand::DrainNode { node_id, cancel: true } => AdminRequest::CancelDrain { node_id: NodeId(node_id) },
         AdminCommand::RemoveNode { node_id } => AdminRequest::RemoveNode { node_id: NodeId(node_id) },
+        AdminCommand::SetRepairTimeouts { failure_timeout, clean_stop_timeout, zone_outage_timeout } => {
+            AdminRequest::SetRepairTimeouts(RepairTimeouts {
+                failure_seconds: failure_timeout,
+                clean_stop_seconds: clean_stop_timeout,
+                zone_outage_seconds: zone_outage_timeout,
+            })
+        }
         AdminCommand::CheckReplicas => {
             let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
             ensure!(check.is_consistent, "not every group was found consistent");

@@ -1,0 +1,101 @@
+//! The admission, delay and cancellation of repairs.
+
+use crate::*;
+
+const GIB: u64 = 1 << 30;
+
+/// Returns a model with three zones and data groups of 1 GiB, and the nodes of one zone.
+fn create_model(node_count: usize) -> (Model, Vec<NodeId>) {
+    let mut model = Model::new(1, node_count, 3);
+    model.converge_placement();
+    model.copied_replica_count = 0;
+    let data_groups = model.observations.groups.iter_mut().filter(|(id, _)| **id != GroupId::CONTROLLER);
+    data_groups.for_each(|(_, group)| group.load.size_bytes = GIB);
+    let zone_ids = model.map.nodes.values().filter(|node| node.zone == "zone1").map(|node| node.id).collect();
+    (model, zone_ids)
+}
+
+fn set_disk(model: &mut Model, node_id: NodeId, capacity_gib: u64, free_gib: u64) {
+    let disk = DiskSpace { capacity_bytes: capacity_gib * GIB, free_bytes: free_gib * GIB };
+    model.observations.nodes.get_mut(&node_id).unwrap().disk = disk;
+}
+
+/// Runs one round of the controller, in which no copy finishes. Returns the destinations of the data groups' copies.
+fn start_copies(model: &mut Model) -> Vec<NodeId> {
+    model.observations.absences.update_nodes(model.now, &model.map, &model.observations.nodes);
+    for placement_move in plan_placement(&model.map, &model.observations) {
+        if let PlacementMove::SetTarget { group_id, target_members } = placement_move {
+            model.map.groups.get_mut(&group_id).unwrap().target_members = target_members;
+        }
+    }
+    model.observations.absences.update_moves(&model.map);
+    let groups = model.list_data_groups();
+    groups.flat_map(|group| group.target_members.iter().copied().filter(|id| !group.members.contains(id))).collect()
+}
+
+#[test]
+fn test_arriving_replicas_leave_15_percent_of_a_large_volume_free() {
+    for (free_gib, expected_count) in [(151, 0), (152, 1), (154, 2)] {
+        let (mut model, zone_ids) = create_model(6);
+        set_disk(&mut model, zone_ids[0], 1_000, free_gib);
+        model.set_state(zone_ids[1], NodeState::Down, true);
+        for round in 0..2 {
+            assert_eq!(start_copies(&mut model).len(), expected_count, "free_gib={free_gib}, round={round}");
+        }
+    }
+}
+
+#[test]
+fn test_shards_of_a_process_share_the_space_of_their_volume() {
+    let (mut model, zone_ids) = create_model(9);
+    model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];
+    zone_ids.iter().for_each(|&node_id| set_disk(&mut model, node_id, 1_000, 152));
+    model.set_state(zone_ids[2], NodeState::Down, true);
+    assert_eq!(start_copies(&mut model).len(), 1);
+}
+
+#[test]
+fn test_node_gets_no_copy_before_it_has_reported_its_space() {
+    let (mut model, zone_ids) = create_model(6);
+    model.observations.unreported_nodes.insert(zone_ids[0]);
+    model.set_state(zone_ids[1], NodeState::Draining, false);
+    assert_eq!(start_copies(&mut model), []);
+    model.observations.unreported_nodes.clear();
+    assert_ne!(start_copies(&mut model), []);
+}
+
+#[test]
+fn test_repair_finds_the_only_volume_with_space_in_a_large_zone() {
+    for index in 1..30 {
+        let (mut model, zone_ids) = create_model(90);
+        zone_ids.iter().for_each(|&node_id| set_disk(&mut model, node_id, 1_000, 100));
+        set_disk(&mut model, zone_ids[index], 1_000, 500);
+        model.set_state(zone_ids[0], NodeState::Down, true);
+        assert_eq!(BTreeSet::from_iter(start_copies(&mut model)), [zone_ids[index]].into(), "index={index}");
+    }
+}
+
+#[test]
+fn test_zone_outage_needs_two_machines_and_over_a_tenth_and_ends_at_its_timeout() {
+    for (node_count, down_count, is_outage) in [(12, 1, false), (12, 2, true), (90, 3, false), (90, 4, true)] {
+        let case = format!("node_count={node_count}, down_count={down_count}");
+        let (mut model, zone_ids) = create_model(node_count);
+        zone_ids[..down_count].iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
+        assert_eq!(start_copies(&mut model).is_empty(), is_outage, "{case}");
+        model.now = model.now + model.map.absence_timeouts.zone_outage;
+        assert_ne!(start_copies(&mut model), [], "{case}");
+    }
+}
+
+#[test]
+fn test_returned_node_cancels_its_repair_only_once_it_has_caught_up() {
+    let (mut model, zone_ids) = create_model(6);
+    model.set_state(zone_ids[1], NodeState::Down, true);
+    model.observations.groups.values_mut().for_each(|group| group.lagging_voters = vec![zone_ids[1]]);
+    let destinations = start_copies(&mut model);
+    assert_ne!(destinations, []);
+    model.set_state(zone_ids[1], NodeState::Up, false);
+    assert_eq!(start_copies(&mut model), destinations);
+    model.observations.groups.values_mut().for_each(|group| group.lagging_voters.clear());
+    assert_eq!(start_copies(&mut model), []);
+}
