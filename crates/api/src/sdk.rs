@@ -31,9 +31,33 @@ const SDK_PROFILES: [(&[u8], SdkProfile); 8] = [
     (b"aws-sdk-cpp/", SdkProfile { has_unique_ids: false, numbering: Numbering::Resending }),
 ];
 
+/// The name that the SDK for Java 2 gives its client on `HttpURLConnection`, which resends a POST whose connection closes
+/// without a response. The SDK's other clients do not, and an application can put any text before the SDK's name.
+const RESENDING_JAVA_CLIENT: &str = "UrlConnection";
+
 impl SdkProfile {
     pub fn from_user_agent(user_agent: &[u8]) -> Self {
-        let entry = SDK_PROFILES.iter().find(|(prefix, _)| user_agent.starts_with(prefix));
-        entry.map_or(Self { has_unique_ids: false, numbering: Numbering::Exact }, |&(_, profile)| profile)
+        if let Some(&(_, profile)) = SDK_PROFILES.iter().find(|(prefix, _)| user_agent.starts_with(prefix)) {
+            return profile;
+        }
+        let is_resending = String::from_utf8_lossy(user_agent).contains(RESENDING_JAVA_CLIENT);
+        Self { has_unique_ids: false, numbering: if is_resending { Numbering::Resending } else { Numbering::Exact } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Numbering, SdkProfile};
+
+    #[test]
+    fn test_only_the_url_connection_client_of_java_resends() {
+        for (user_agent, is_resending) in [
+            ("aws-sdk-java/2.20.162 Java/17.0.8 io/sync http/UrlConnection cfg/retry-mode/legacy", true),
+            ("game/1.0, aws-sdk-java/2.30.0 md/io#sync md/http#UrlConnection ua/2.1", true),
+            ("aws-sdk-java/2.30.0 md/io#sync md/http#Apache ua/2.1", false),
+        ] {
+            let numbering = SdkProfile::from_user_agent(user_agent.as_bytes()).numbering;
+            assert_eq!(numbering == Numbering::Resending, is_resending, "user_agent={user_agent}");
+        }
     }
 }

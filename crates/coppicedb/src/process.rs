@@ -5,7 +5,7 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::sync::{Arc, atomic::AtomicBool};
-use std::{fs, io, io::IsTerminal, num::NonZeroUsize, time::Duration};
+use std::{fs, io, io::IsTerminal, num::NonZeroUsize, path::Path, time::Duration};
 
 /// Background work gets about a quarter of a core that it has to share with request handling.
 const BACKGROUND_NICE_VALUE: i32 = 5;
@@ -97,12 +97,17 @@ pub fn get_memory_limit_bytes() -> u64 {
     let system = rustix::system::sysinfo();
     let machine_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     let membership = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let cgroup = membership.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or("/");
-    let paths = std::path::Path::new(cgroup).ancestors().map(|path| format!("{}/memory.max", path.display()));
+    let cgroup = membership.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or("");
+    read_cgroup_limit_bytes(Path::new("/sys/fs/cgroup"), Path::new(cgroup)).unwrap_or(u64::MAX).min(machine_bytes)
+}
+
+/// Above `memory.high` the kernel throttles a process, so it counts like `memory.max`. `cgroup` is relative to `root`.
+fn read_cgroup_limit_bytes(root: &Path, cgroup: &Path) -> Option<u64> {
+    let paths = cgroup.ancestors().flat_map(|path| [path.join("memory.max"), path.join("memory.high")]);
     paths
-        .chain(["/memory/memory.limit_in_bytes".into()])
-        .filter_map(|path| fs::read_to_string(format!("/sys/fs/cgroup{path}")).ok()?.trim().parse().ok())
-        .fold(machine_bytes, u64::min)
+        .chain(["memory/memory.limit_in_bytes".into()])
+        .filter_map(|path| fs::read_to_string(root.join(path)).ok()?.trim().parse().ok())
+        .min()
 }
 
 /// Returns a flag that SIGINT and SIGTERM set.
@@ -139,5 +144,26 @@ pub fn initialize_logging(options: &LogOptions) {
     match options.log_format {
         LogFormat::Text => subscriber.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::read_cgroup_limit_bytes;
+    use std::{fs, path::Path};
+
+    #[test]
+    fn test_memory_limit_is_the_lowest_maximum_or_throttling_limit() {
+        let (root, cgroup) = (tempfile::TempDir::new().unwrap(), Path::new("slice/service"));
+        fs::create_dir_all(root.path().join(cgroup)).unwrap();
+        for (file_name, content, expected_bytes) in [
+            ("slice/service/memory.max", "max\n", None),
+            ("slice/memory.max", "3000\n", Some(3_000)),
+            ("slice/service/memory.high", "2000\n", Some(2_000)),
+            ("memory.high", "1000\n", Some(1_000)),
+        ] {
+            fs::write(root.path().join(file_name), content).unwrap();
+            assert_eq!(read_cgroup_limit_bytes(root.path(), cgroup), expected_bytes, "file_name={file_name}");
+        }
     }
 }
