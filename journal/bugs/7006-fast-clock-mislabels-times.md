@@ -11,4 +11,5 @@ A second of 40d8802 that is ahead of its hybrid timestamp shows a step of the cl
 **Cost.** None.
 
 **Test.** `test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second` in `crates/sim/src/backup/tests/`, and `clock.rs` in `crates/backup`.
-`test_second_of_a_clock_that_was_ahead_from_its_start_fails_the_restore` is expected to fail.
+
+**A limit** of the archives of 40d8802. A cluster whose clock is 15 s ahead from its start, and one with a right clock whose clients act 15 s later, write the same archive. `test_step_of_the_only_clock_fails_the_restore_and_its_constant_lead_gives_a_warning` checks the warning.

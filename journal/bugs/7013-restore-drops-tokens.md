@@ -21,4 +21,4 @@ To refuse all unknown tokens for ten minutes would refuse every transaction, sin
 **Cost.** About 110 bytes in the change log for each transaction and each repeat, and up to ten minutes of tokens in each base. The tables appear later by the time of the load. Manifests have format version 2, which 40d8802 refuses.
 
 **Test.** `tokens.rs` and `test_upgrade_archives_the_earlier_tokens_before_its_first_second` in `crates/sim/src/backup/tests/`, `test_trade_that_is_repeated_after_a_restore_applies_once`, and `test_mark_stays_below_a_transaction_whose_token_is_pending`.
-`test_trade_that_is_repeated_after_a_restore_of_the_last_release_applies_once` is expected to fail.
+The missing tokens of 40d8802 are a limit, whose warning `test_restore_of_manifest_version_1_warns_that_it_has_no_tokens` checks.

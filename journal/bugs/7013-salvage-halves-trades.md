@@ -32,7 +32,7 @@ The command reads the items once more, to spread each table by its size, and fai
 
 **Why the keys cannot be listed.** A trade writes `a` in group A and `b` in group B, and A checkpoints after its end. B's replica stopped before the prepare. In a second history the trade writes `a` and `c`.
 Both leave the same directories, since a token has only a digest. A list would need the keys of every past trade on each participant, for as long as any replica of another group can lag, which has no bound.
-So the table is named, and the salvage stops without the flag. `test_salvage_of_a_minority_lists_a_half_trade_from_before_a_checkpoint` is expected to fail.
+So the table is named, and the salvage stops without the flag. That is a limit, whose report `test_salvage_names_a_table_whose_partial_trades_it_cannot_list` checks.
 
 **Cost.** An idle group looks the same, so most salvages from a minority need the flag. The process test of a salvage from one node passes it.
 

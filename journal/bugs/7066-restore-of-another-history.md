@@ -14,4 +14,7 @@ The new chain starts at the cluster's own last manifest, unless its disks are ol
 
 **Cost.** After all nodes have moved to new addresses at once, the backup waits for `backup start`. After a rollback, a move of all directories at once, or a restart that gives all machines new ids, it waits 20 s and scans again, and the old objects stay until the operator deletes them.
 
-**Test.** `histories.rs` in `crates/sim/src/backup/tests/`, with `test_block_level_copy_on_other_machines_does_not_continue_the_backup`. `test_block_level_copy_at_the_same_addresses_does_not_continue_the_backup` is expected to fail.
+**Test.** `histories.rs` in `crates/sim/src/backup/tests/`, with 
+
+**A limit.** In one execution all machines reboot. In another they stay down, and block-level copies start with their addresses and machine ids. Each node reads the same disk and the same destination in both, and must continue the backup in the first.
+The remedy is to block the copy's access to the destination, which `test_block_level_copy_without_access_to_the_destination_leaves_the_backup_intact` checks.

@@ -41,4 +41,6 @@ It does not cover a second in which all leaders answer, but one takes over 25 ms
 **Cost.** While a backup runs: three requests a second to each group, a log entry about once a second in an idle group, and one round trip a second in which writes wait. The closed-loop clients above made 1% fewer writes on three machines, and no fewer on nine. Manifests have format version 3.
 
 **Tests.** `order.rs` in `crates/sim/src/backup/tests/`, whose first test fails without the pause, and `pause.rs` in `crates/partition/tests/partition/`. Random simulations check the order of every marked second that they restore.
-`test_later_write_of_another_group_has_a_higher_timestamp` in `crates/partition/tests/partition/archive.rs` is expected to fail, for the unmarked seconds.
+
+**A limit.** The two histories of the proof are indistinguishable, so this is not fixed. Since [720](../decisions/720-proven-bounds-for-restore-points.md) the restore prints the interval in which it can happen, and the nearest ordered point, and the pause has a budget.
+`test_only_a_pause_orders_the_timestamps_of_unrelated_writes` shows the limit, and `test_group_without_a_quorum_delays_no_other_write_and_its_seconds_are_reported` restores the suggested point.

@@ -8,11 +8,14 @@
 
 A second on which no two machines agree is archived with the other clock's time. A restore with `--time` prints that time and exits with 1. It does the same for a second that the clocks showed twice.
 
-**Open.** The only machine's wall clock can stay wrong. A virtual machine that is frozen for 6 s with all its clocks, and one that runs on while its clients wait 6 s less, execute the same instructions. A gain of the hybrid clock is no evidence either: each election adds up to 1 s.
+**A limit.** The only machine's wall clock can stay wrong. A virtual machine that is frozen for 6 s with all its clocks, and one that runs on while its clients wait 6 s less, execute the same instructions. A gain of the hybrid clock is no evidence either: each election adds up to 1 s.
 
 No outside clock gives the right second either. A directory on that machine has the same clock, and a request's date is whatever its client chose. A bucket's server has a second clock, but a machine that is 6 s behind it and a server that is 6 s ahead send the same messages, so following either is wrong in one case.
 That disagreement could be reported, as between two machines. Such a report would correct no second, and is not built.
 
+**Later.** Since [720](../decisions/720-proven-bounds-for-restore-points.md), a second on which no two machines agreed is refused. On one machine, each point records whether the kernel showed its clock as synchronized, and a restore warns if it did not.
+The limit that remains is a wrong clock that is shown as synchronized or is trusted, as until the time service notices a freeze. The remedy is a second machine, or several time sources.
+
 **Cost.** One request after each jump of a clock.
 
-**Test.** `clocks.rs` in `crates/sim/src/backup/tests/`. `test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail.
+**Test.** `clocks.rs` in `crates/sim/src/backup/tests/`. `test_restore_reports_a_time_that_only_an_unsynchronized_clock_named` checks the warning, and `test_restore_refuses_a_second_on_which_two_machines_disagreed` the remedy.

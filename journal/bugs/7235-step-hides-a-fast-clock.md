@@ -17,3 +17,5 @@ around an outage. Disputing every unordered point beside a gap would include the
 The last 1.5 s of a series of small steps can be missed too. The second fix of [bug 246](7246-fast-clock-in-a-partition.md) finds both by the monotonic clocks, unless no node reports its jump, which stays part of that issue.
 
 **Tests.** `crates/sim/src/backup/tests/clock_steps.rs`; `test_forward_step_of_the_wall_clocks_does_not_hide_a_gain` and the four after it in `crates/backup/src/clock_offsets.rs`, of which the last is the expected failure.
+
+**Superseded.** [720](../decisions/720-proven-bounds-for-restore-points.md) replaced the disputes by hybrid clocks with proven bounds, and moved their simulator tests to `bounds.rs`.

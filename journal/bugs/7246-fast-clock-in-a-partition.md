@@ -29,7 +29,9 @@ On seven real processes, a gain of 3 s in a partition gave exit status 0 in 5 of
 A process now starts to watch 1 s after the backup's group has answered it, and its jumps dispute no earlier point.
 An independent test got that dispute in 6 of 6 directed kills before this, and in 0 of 6 after it. Reports that the commits between the two fixes stored are no longer read, which stalls their backup.
 
-**Still open.** A difference below 1 s is not reported, because each election adds up to 50 ms. Only the first fix applies if no report arrives: if all nodes that were behind restart before they store it,
+**What both left.** A difference below 1 s is not reported, because each election adds up to 50 ms. Only the first fix applies if no report arrives: if all nodes that were behind restart before they store it,
 or need longer than the round waits. The item keeps the latest 64 jumps.
 
-**Tests.** `crates/sim/src/backup/tests/clock_offsets.rs`, and those in `crates/backup/src/clock_offsets.rs` and `clock_jumps.rs`. Each file has one expected failure.
+**Final fix.** [720](../decisions/720-proven-bounds-for-restore-points.md) replaces both detectors by bounds that hold for any difference between the clocks.
+
+**Tests.** `crates/sim/src/backup/tests/bounds.rs`, which includes a loss of 0.9 s and a suspended side that restarts.

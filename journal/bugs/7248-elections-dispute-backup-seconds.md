@@ -17,3 +17,5 @@ applied twice, against 7 before. The state record now ends with its margin, with
 
 **Tests.** `test_elections_with_right_clocks_dispute_no_second_of_a_partition` in `crates/sim/src/backup/tests/clock_offsets.rs`.
 `test_group_without_a_quorum_is_verified_until_shortly_before_its_last_write`, and the test in `crates/partition/src/state.rs`.
+
+**Superseded.** [720](../decisions/720-proven-bounds-for-restore-points.md) replaced the disputes by hybrid clocks with proven bounds, and moved their simulator tests to `bounds.rs`.

@@ -15,4 +15,5 @@ The first test below covers the upgrade without a confirmation.
 A new history at every upgrade was rejected without a trial, because it would leave every upgraded original unconfirmed. A copy also passes if its first coordinator is a node that joined it with an empty directory.
 
 **Tests.** In `crates/sim/src/backup/tests/unrecorded_nodes.rs`: `test_upgraded_copy_at_new_addresses_continues_only_after_a_confirmation` and `test_copy_from_before_the_first_round_is_unconfirmed`.
-`test_upgraded_copy_at_the_same_addresses_is_unconfirmed` is expected to fail.
+
+**A limit.** An upgrade of the original, and an upgrade of its copy at the same addresses while the original is down, start from the same stored state and destination. `test_upgraded_copy_without_access_to_the_destination_leaves_the_backup_intact` checks the remedy.

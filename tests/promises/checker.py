@@ -17,7 +17,7 @@ from pathlib import Path
 from history import History, Observation
 from record import Call, Write, get_item_key, get_key_kind, get_returned_items, load_calls
 from registers import check_registers
-from restores import RESTORE_MARGIN_SECONDS
+from restores import get_restore_interval
 from versions import find_deleters, order_versions
 
 RESOLUTION_LIMIT_SECONDS = 30
@@ -294,13 +294,14 @@ class Checker:
             if (restore_time := observation.call.restore_time) is None:
                 continue
             restore_times.add(restore_time)
+            max_delay = get_restore_interval(observation.call)[1] - restore_time
             key, write_ids = observation.key, set(observation.get_write_ids())
             if observation.version is not None:
                 add_read(graph, ("restore", restore_time), key, observation.version)
             for write_id in write_ids & self.history.writes_by_key[key].keys():
                 delay = self.mutations[write_id].calls[0].unix_time - restore_time
                 detail = f"key={key}, write={write_id} started {delay:.1f} s after restore_time={restore_time}"
-                self.assert_promise("P12", "restored writes", delay < RESTORE_MARGIN_SECONDS, detail)
+                self.assert_promise("P12", "restored writes", delay < max_delay, detail)
         self.verdicts["P12"].evidence["restores"] = len(restore_times)
         if restore_times and (cycle := find_cycle(graph)):
             self.verdicts["P12"].violations.append(f"dependency cycle: {cycle}")

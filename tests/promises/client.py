@@ -109,11 +109,11 @@ def read_final_state(sdk: Sdk, table: str) -> None:
     retry_until("check_replicas", {}, lambda report: report["is_consistent"] or report["mismatched_groups"])
 
 
-def read_restored_state(sdk: Sdk, table: str, restore_time: int) -> None:
+def read_restored_state(sdk: Sdk, table: str, restore_time: int, restore_bounds: list[float] | None) -> None:
     for key_prefix in ("", f"{LARGE_HASH_KEY}/"):
         request = build_scan(table, key_prefix)
         request["TableName"] += f"-{restore_time}"
-        call = Call("Scan", key_prefix=key_prefix, restore_time=restore_time)
+        call = Call("Scan", key_prefix=key_prefix, restore_time=restore_time, restore_bounds=restore_bounds)
         result = sdk.execute_call(call, request, max_attempts=10).get_result()
         if result.status != 200:
             sys.exit(f"Scan of {request['TableName']} failed: status={result.status}, response={result.response}")
@@ -179,6 +179,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=float, default=150, help="operations per second, at zero latency")
     parser.add_argument("--duration", type=int, default=0, help="seconds (default: until SIGTERM)")
     parser.add_argument("--restore-time", type=int, help="for `restored`: the Unix time T")
+    parser.add_argument("--restore-bounds", type=float, nargs=2, help="for `restored`: its bounds, in Unix seconds")
     parser.add_argument(
         "--provoke-timeouts",
         action="store_true",
@@ -229,7 +230,7 @@ def run_client() -> None:
         elif arguments.command == "load":
             run_load(create_sdk, arguments)
         elif arguments.command == "restored":
-            read_restored_state(create_sdk("main"), arguments.table, arguments.restore_time)
+            read_restored_state(create_sdk("main"), arguments.table, arguments.restore_time, arguments.restore_bounds)
         else:
             read_final_state(create_sdk("main"), arguments.table)
 

@@ -7,6 +7,7 @@ failed run keeps its records, logs and disks.
 import argparse
 import itertools
 import json
+import math
 import random
 import shutil
 import signal
@@ -296,9 +297,15 @@ def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
     required_times = {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}
     for restore_time in {*required_times, faults.kill_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
-        result = cluster.run_command("restore", *flags)
+        # A fault can leave a group without a leader for over 10 s. Such a time must pass the same checks.
+        if restore_time != end_time:
+            flags.append("--allow-uncertain")
+        result = cluster.run_command("restore", *flags, "--json")
         if result.returncode == 0:
-            subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
+            job = json.loads(result.stdout)
+            bounds = [job["includes_writes_before_ms"] or 0, job["excludes_writes_after_ms"] or math.inf]
+            flags = [f"--restore-time={restore_time}", "--restore-bounds", *(str(bound / 1000) for bound in bounds)]
+            subprocess.run([*client, "restored", *flags], check=True)
         elif restore_time in required_times or "is in a gap" not in result.stderr:
             raise FaultTestError(f"the restore of time={restore_time} failed: {result.stderr}")
 

@@ -74,6 +74,8 @@ class Call:
     is_final: bool = False
     # This Scan read a table that was restored to this Unix time.
     restore_time: int | None = None
+    # The Unix times that the restore printed: it has the writes before the first, and none after the second.
+    restore_bounds: list[float] | None = None
     # The index among the increments of a private counter, which have one invocation id, attempt number and body.
     copy_index: int | None = None
     client: str = ""

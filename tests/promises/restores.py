@@ -6,13 +6,29 @@ from record import Call
 
 # A restore names a whole second, and the wall clocks of the clients and the nodes must agree within the remainder.
 RESTORE_MARGIN_SECONDS = 1.5
+# The bounds that a restore prints are by a node's wall clock, which must agree with the clients' within this.
+BOUND_MARGIN_SECONDS = 0.5
+
+
+def get_restore_interval(scan: Call) -> tuple[float, float]:
+    """Returns the Unix time before which the restore must have every write, and that after which it must have none.
+
+    Both must be near `restore_time`, and within the bounds that the restore printed.
+    """
+    assert scan.restore_time is not None
+    lower_bound, upper_bound = scan.restore_bounds or (-math.inf, math.inf)
+    return (
+        max(scan.restore_time - RESTORE_MARGIN_SECONDS, lower_bound - BOUND_MARGIN_SECONDS),
+        min(scan.restore_time + RESTORE_MARGIN_SECONDS, upper_bound + BOUND_MARGIN_SECONDS),
+    )
 
 
 def set_restore_starts(calls: list[Call]) -> None:
-    """Makes each such Scan a read that starts RESTORE_MARGIN_SECONDS before its `restore_time`."""
+    """Makes each such Scan a read that starts with its restore interval."""
     for scan in calls:
         if scan.restore_time is not None:
             scan.start = {}
+            start_time, _ = get_restore_interval(scan)
             for call in calls:
-                if call.writes and call.unix_time < scan.restore_time - RESTORE_MARGIN_SECONDS:
+                if call.writes and call.unix_time < start_time:
                     scan.start[call.client] = max(call.start[call.client], scan.start.get(call.client, -math.inf))

@@ -330,8 +330,8 @@ class CheckerTest(unittest.TestCase):
     def test_resent_request_that_applies_twice_violates_p8(self) -> None:
         self.assert_violated({"P8"}, {**encode_key("e0-0/counter-1"), "increments": {"N": "2"}})
 
-    def add_restore(self, restore_time: int, *items: Json) -> None:
-        scan = Call("Scan", key_prefix="", restore_time=restore_time)
+    def add_restore(self, restore_time: int, *items: Json, bounds: list[float] | None = None) -> None:
+        scan = Call("Scan", key_prefix="", restore_time=restore_time, restore_bounds=bounds)
         self.add_call(scan, response={"Items": list(items)}).client = "restored"
 
     def test_restore_with_overwritten_register_violates_p12(self) -> None:
@@ -341,11 +341,13 @@ class CheckerTest(unittest.TestCase):
         self.add_restore(9, *build_registers("1"), build_list(LIST_A, "3"))
         self.assert_violated({"P12"}, *build_registers("2"), build_list(LIST_A, "3"))
 
-    def assert_restore_violates(self, expected_promises: set[str], restore_time: int, log_a: str, log_b: str) -> None:
+    def assert_restore_violates(
+        self, expected_promises: set[str], restore_time: int, log_a: str, log_b: str, bounds: list[float] | None = None
+    ) -> None:
         """The transactions 1 to 4 append to both lists, and start at the Unix times 1, 3, 5 and 7."""
         for write_id in "1234":
             self.add_appends(write_id, LIST_A, LIST_B)
-        self.add_restore(restore_time, build_list(LIST_A, log_a), build_list(LIST_B, log_b))
+        self.add_restore(restore_time, build_list(LIST_A, log_a), build_list(LIST_B, log_b), bounds=bounds)
         self.assert_violated(expected_promises, build_list(LIST_A, "1234"), build_list(LIST_B, "1234"))
 
     def test_restore_of_its_time_is_accepted(self) -> None:
@@ -359,6 +361,12 @@ class CheckerTest(unittest.TestCase):
 
     def test_restore_with_later_write_violates_p12(self) -> None:
         self.assert_restore_violates({"P12"}, 5, "1234", "1234")
+
+    def test_restore_outside_its_printed_lower_bound_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 6, "1", "1", bounds=[6, 6])
+
+    def test_restore_outside_its_printed_upper_bound_violates_p12(self) -> None:
+        self.assert_restore_violates({"P12"}, 4, "123", "123", bounds=[4, 4])
 
     def test_restore_in_another_order_violates_p12(self) -> None:
         self.assert_restore_violates({"P12"}, 5, "21", "21")

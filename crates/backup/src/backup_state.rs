@@ -1,7 +1,6 @@
 //! The replicated state of a backup. The coordinator writes its progress and the operator its settings, each in an item
 //! of their own, so that neither interrupts the other.
 
-use crate::clock_offsets::LowerOffsetBound;
 use crate::gaps::Discontinuity;
 use crate::identities::{ConfirmedNodes, NodeIdentity};
 use crate::lease::LeaseObservation;
@@ -83,7 +82,8 @@ pub(crate) struct Backup {
     /// When the base was adopted, while it has no point.
     pub base_timestamp: Option<Timestamp>,
     pub latest_point: Option<Point>,
-    pub lower_offset_bound: LowerOffsetBound,
+    /// Each point after `latest_point` has the writes that were acknowledged before this Unix time.
+    pub includes_writes_before_ms: Option<u64>,
     /// The latest ones, the oldest first.
     pub gaps: Vec<Discontinuity>,
     /// A group has dropped its change log since `latest_point`.

@@ -2,8 +2,9 @@
 
 use crate::Host;
 use crate::cluster::read_timestamp;
+use crate::evidence::ClockStatus;
 use coppicedb_protocol::Timestamp;
-use std::{cell::Cell, collections::BTreeSet, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Wall clocks that differ by less than this show the same second at this offset within it.
@@ -28,11 +29,17 @@ pub(crate) struct Adjustment {
     pub timestamp: Timestamp,
     /// This machine's wall clock at the start of the query.
     local: Duration,
-    /// The lead of the most distant clock, if several were read and no two agree with `origin`, or the only one does not.
-    pub disagreement_seconds: Option<i64>,
+    pub clock_status: ClockStatus,
 }
 
 impl Adjustment {
+    /// Returns the possible values of `origin`. Other machines report whole seconds, so it is exact only if it follows this
+    /// machine's clock.
+    pub fn get_origin_range(&self) -> RangeInclusive<Duration> {
+        let max_error = if self.origin + self.started_at == self.local { Duration::ZERO } else { SECOND };
+        self.origin.saturating_sub(max_error)..=self.origin + max_error
+    }
+
     /// Returns whether this machine's wall clock was set, or has advanced during a suspension, since the query.
     pub fn has_wall_clock_jumped(&self, host: &impl Host) -> bool {
         let expected = self.local + (host.read_monotonic_clock() - self.started_at);
@@ -40,7 +47,8 @@ impl Adjustment {
     }
 }
 
-/// Returns [`Adjustment::disagreement_seconds`] for the `readings` of a query that started at `time`.
+/// Returns the lead of the most distant of `readings`, if no two agree with `time`, the start of their query, or the only
+/// one does not.
 fn measure_disagreement(time: Duration, readings: &[u64], query_duration: Duration) -> Option<i64> {
     let agreeing_seconds = time.as_secs().saturating_sub(1)..=(time + query_duration).as_secs() + 1;
     let agreeing_count = readings.iter().filter(|reading| agreeing_seconds.contains(reading)).count();
@@ -111,14 +119,20 @@ impl AgreedClock {
             (host.read_monotonic_clock(), self.estimate_time(host), host.read_wall_clock());
         let other_readings = host.fetch_other_clocks().await;
         let query_duration = host.read_monotonic_clock() - started_at;
-        let (time, earlier_disagreement) = match &other_readings {
-            Some(readings) => (agree_on_time(estimate, local, readings.clone(), query_duration), None),
+        let (time, clock_status) = match &other_readings {
+            Some(readings) => {
+                let is_checked = readings.is_own_clock_synchronized || !readings.other_seconds.is_empty();
+                let clock_status = if is_checked { ClockStatus::Confirmed } else { ClockStatus::Unsynchronized };
+                (agree_on_time(estimate, local, readings.other_seconds.clone(), query_duration), clock_status)
+            }
             None if has_clock_majority(host) => return None,
-            None => (estimate, self.get_adjustment().and_then(|adjustment| adjustment.disagreement_seconds)),
+            None => (estimate, ClockStatus::OthersUnreachable),
         };
-        let readings = [other_readings.unwrap_or_default(), vec![local.as_secs()]].concat();
-        let disagreement_seconds = measure_disagreement(time, &readings, query_duration).or(earlier_disagreement);
-        Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp, local, disagreement_seconds })
+        let mut readings = other_readings.map(|readings| readings.other_seconds).unwrap_or_default();
+        readings.push(local.as_secs());
+        let clock_status = measure_disagreement(time, &readings, query_duration)
+            .map_or(clock_status, |lead_seconds| ClockStatus::Disputed { lead_seconds });
+        Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp, local, clock_status })
     }
 }
 

@@ -1,8 +1,9 @@
 //! An operator's requests, which any node executes. Their JSON forms are part of the admin API.
 
 use crate::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_NAME, Settings, load_backup};
-use crate::cluster::{create_system_table, delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
+use crate::cluster::{delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::dynamodb_format::{list_data_files, write_start_marker};
+use crate::evidence::TimeBounds;
 use crate::gaps::{Gap, GapCause, list_gaps};
 use crate::history::{create_marker, find_later_manifest, has_other_history, list_own_markers};
 use crate::identities::list_peer_addresses;
@@ -10,12 +11,14 @@ use crate::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::job_owners::{JobOwners, generate_temporary_directory};
 use crate::loading::{NewTable, create_existence_error};
 use crate::manifest::Point;
+use crate::nearest_times::{Requirement, find_nearest_times};
+use crate::pending_start::try_commit_start;
 use crate::replay::ArchivedPoint;
 use crate::salvage::{SalvageStep, StagedSalvage, execute_step};
-use crate::selection::{Caveats, Selection, list_manifest_seconds};
+use crate::selection::{Caveats, ManifestSeconds, Selection, TimeChoice, list_manifest_seconds};
 use crate::state::{StoredState, find_state_table, load_state, open_state_table};
 use crate::task::{Task, run_task};
-use crate::{BackupError, Host, Location, Result};
+use crate::{Archive, BackupError, Host, Location, Result};
 use coppicedb_model::KeySchema;
 use coppicedb_protocol::{BACKUP_TABLE_NAME, JOB_TABLE_NAME, TableSettings, Timestamp, is_valid_table_name};
 use futures_util::future::try_join_all;
@@ -47,6 +50,9 @@ pub enum Request {
     Restore {
         source: Location,
         time: Option<u64>,
+        /// Accepts a `time` whose state the backup cannot prove.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_uncertain: bool,
         table_suffix: String,
     },
     Import {
@@ -58,6 +64,9 @@ pub enum Request {
     Export {
         source: Option<Location>,
         time: Option<u64>,
+        /// Accepts a `time` whose state the backup cannot prove.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        allow_uncertain: bool,
         table: String,
         destination: Location,
     },
@@ -133,6 +142,11 @@ pub struct JobStatus {
     /// The state of `time` can have a write and lack an unrelated one that had ended before it began.
     #[serde(default)]
     pub is_order_unverified: bool,
+    /// The time nearest to `time` whose order is verified, if that of `time` is not.
+    pub nearest_ordered_time: Option<u64>,
+    /// The writes that the state of `time` is proven to have and to lack.
+    #[serde(flatten)]
+    pub bounds: TimeBounds,
     /// What the archive cannot vouch for.
     #[serde(flatten)]
     pub caveats: Caveats,
@@ -186,15 +200,15 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             let is_finished = job.status.is_finished && !job.is_deleting_objects;
             return Ok(Response::Job(JobStatus { is_finished, ..job.status }));
         }
-        Request::Restore { source, time, table_suffix } => {
-            plan_restore(host, source, time, table_suffix, &mut status).await?
+        Request::Restore { source, time, allow_uncertain, table_suffix } => {
+            plan_restore(host, source, TimeChoice { time, allow_uncertain }, table_suffix, &mut status).await?
         }
         Request::Import { source, table, key_schema } => {
             list_data_files(&host.open_archive(&source)?).await?;
             JobKind::Import { source, table: NewTable { name: table, key_schema, settings: TableSettings::default() } }
         }
-        Request::Export { source, time, table, destination } => {
-            plan_export(host, source, time, &table, destination, &mut status).await?
+        Request::Export { source, time, allow_uncertain, table, destination } => {
+            plan_export(host, source, TimeChoice { time, allow_uncertain }, &table, destination, &mut status).await?
         }
     };
     start_job(host, kind, status).await.map(Response::Job)
@@ -301,7 +315,10 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
     let is_unconfirmed = previous.is_some_and(|previous| {
         previous.is_unconfirmed || (has_unknown_predecessor && previous.manifest_name.is_some())
     });
-    let backup = state.value.insert(Backup {
+    // Each point follows a scan of all tables, and so has every write that is acknowledged by now.
+    let start_seconds = host.fetch_agreed_unix_seconds().await.min(Some(host.read_wall_clock().as_secs()));
+    let mut backup = Backup {
+        includes_writes_before_ms: start_seconds.map(|seconds| seconds * 1_000),
         is_unconfirmed,
         has_unknown_predecessor,
         name: create_marker(host, &archive, &destination.url).await?,
@@ -311,7 +328,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         has_logged_all_loads: true,
         round_timestamp: Some(read_timestamp(host).await?),
         ..Backup::default()
-    });
+    };
     let probe = Task::Probe(backup.get_names(0).get_marker_name());
     let probes = list_data_groups(&map).into_iter().map(|id| run_task::<()>(host, &backup.destination, id, &probe));
     try_join_all(probes).await.map_err(|error| match error {
@@ -321,8 +338,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         error => error,
     })?;
     backup.record_running_nodes(host).await;
-    backup.epoch = create_system_table(host, BACKUP_TABLE_NAME).await?.id;
-    state.try_save(host).await
+    try_commit_start(host, state, backup).await
 }
 
 fn build_archived_point(host: &impl Host, source: Location, selection: &Selection) -> ArchivedPoint {
@@ -335,23 +351,38 @@ fn build_archived_point(host: &impl Host, source: Location, selection: &Selectio
     }
 }
 
+async fn describe_selection(
+    archive: &impl Archive,
+    manifests: &ManifestSeconds,
+    selection: &Selection,
+    status: &mut JobStatus,
+) {
+    let &Selection { point, ref manifest, .. } = selection;
+    status.caveats = selection.caveats.clone();
+    status.is_order_unverified = !manifest.is_ordered(point);
+    status.bounds = manifest.get_time_evidence(point).map(|evidence| evidence.bounds).unwrap_or_default();
+    if status.is_order_unverified {
+        let times = find_nearest_times(archive, manifests, point.unix_seconds, Requirement::Ordered).await;
+        status.nearest_ordered_time = times.into_iter().min_by_key(|time| time.abs_diff(point.unix_seconds));
+    }
+}
+
 async fn plan_restore(
     host: &impl Host,
     source: Location,
-    time: Option<u64>,
+    choice: TimeChoice,
     table_suffix: String,
     status: &mut JobStatus,
 ) -> Result<JobKind> {
     let archive = host.open_archive(&source)?;
     let manifests = list_manifest_seconds(&archive).await?;
-    let mut selection = Selection::find_point(&archive, &manifests, time).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
     let unexpiring_table_ids = selection.check_earlier_release(&archive, &manifests, None).await?;
     let (_, omitted_tables) = selection.manifest.list_tables(selection.point);
     status.omitted_table_count = omitted_tables.len() as u64;
     status.omitted_tables =
         omitted_tables.iter().take(MAX_OMITTED_NAME_COUNT).map(|table| table.name.clone()).collect();
-    status.caveats = selection.caveats.clone();
-    status.is_order_unverified = !selection.is_ordered();
+    describe_selection(&archive, &manifests, &selection, status).await;
     Ok(JobKind::Restore { point: build_archived_point(host, source, &selection), table_suffix, unexpiring_table_ids })
 }
 
@@ -371,7 +402,7 @@ fn explain_stale_export(backup: &Backup, point: Point, now: Timestamp) -> Option
 async fn plan_export(
     host: &impl Host,
     source: Option<Location>,
-    time: Option<u64>,
+    choice: TimeChoice,
     table_name: &str,
     destination: Location,
     status: &mut JobStatus,
@@ -384,7 +415,7 @@ async fn plan_export(
     };
     let archive = host.open_archive(&source)?;
     let manifests = list_manifest_seconds(&archive).await?;
-    let mut selection = Selection::find_point(&archive, &manifests, time).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
     let tables = selection.manifest.list_tables(selection.point).0;
     let Some(table_id) = tables.iter().find(|table| table.name == table_name).map(|table| table.id) else {
         let time = crate::format_unix_time(selection.point.unix_seconds);
@@ -393,12 +424,11 @@ async fn plan_export(
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
     selection.check_earlier_release(&archive, &manifests, Some(table_id)).await?;
     if let Some(backup) = backup.filter(|backup| {
-        time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
+        choice.time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
     }) {
         selection.caveats.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
     }
-    status.caveats = selection.caveats.clone();
-    status.is_order_unverified = !selection.is_ordered();
+    describe_selection(&archive, &manifests, &selection, status).await;
     Ok(JobKind::Export { point: build_archived_point(host, source, &selection), table_id, destination, directory })
 }
 

@@ -9,6 +9,8 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 pub(crate) const MAX_OUTAGE: Duration = Duration::from_secs(50 * 60);
 /// The coordinator has asked for a standby's samples of an outage by this time after its end.
 const HANDOVER_PERIOD: Duration = Duration::from_secs(120);
+/// The time between the requests of two samples.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The monotonic times of the latest outcomes of the samples' requests.
@@ -35,6 +37,11 @@ impl ControllerOutage {
             }
         }
         None
+    }
+
+    /// Returns whether the controller has left the latest sample's request unanswered.
+    pub fn is_ongoing(&self, host: &impl Host) -> bool {
+        self.succeeded_at.get().is_none_or(|succeeded_at| host.read_monotonic_clock() > succeeded_at + REQUEST_INTERVAL)
     }
 
     pub fn is_recent(&self, host: &impl Host) -> bool {

@@ -1,19 +1,18 @@
 //! Runs the coordinators on the node that leads the controller, and the workers on every node.
 
 use crate::backup_state::BACKUP_STATE_NAME;
-use crate::clock::AgreedClock;
-use crate::clock_jumps::report_clock_jumps;
 use crate::identities::register_identity;
 use crate::job::{JOB_STATE_NAME, run_job};
 use crate::job_cleanup::{CLEANUP_STATE_NAME, run_cleanups};
 use crate::missing_points::supply_missing_points;
+use crate::pending_start::complete_interrupted_start;
 use crate::points::{Samples, collect_samples};
 use crate::rounds::run_rounds;
 use crate::state::{StoredState, find_state_table};
 use crate::task::run_workers;
 use crate::{Host, Result};
 use coppicedb_protocol::GroupId;
-use futures_util::future::{Either, join, join3, join5, select};
+use futures_util::future::{Either, join, join5, select};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{pin::pin, time::Duration};
 
@@ -52,16 +51,13 @@ async fn run_coordinator<T: Default + Serialize + DeserializeOwned>(
 
 /// Does this node's part of backups and jobs, for ever.
 pub async fn run_node(host: &impl Host) {
-    let (clock, samples) = (AgreedClock::default(), Samples::default());
-    let backup = run_coordinator(host, BACKUP_STATE_NAME, async |state| {
-        Box::pin(run_rounds(host, &clock, &samples, state)).await
+    let samples = Samples::default();
+    let backup = run_coordinator(host, BACKUP_STATE_NAME, async |mut state| {
+        complete_interrupted_start(host, &mut state).await?;
+        Box::pin(run_rounds(host, &samples, state)).await
     });
     let job = run_coordinator(host, JOB_STATE_NAME, async |state| Box::pin(run_job(host, state)).await);
     let cleanup = run_coordinator(host, CLEANUP_STATE_NAME, async |state| Box::pin(run_cleanups(host, state)).await);
-    let sampling = join3(
-        collect_samples(host, &clock, &samples),
-        Box::pin(supply_missing_points(host, &samples)),
-        Box::pin(report_clock_jumps(host)),
-    );
+    let sampling = join(Box::pin(collect_samples(host, &samples)), Box::pin(supply_missing_points(host, &samples)));
     join5(backup, job, cleanup, sampling, join(run_workers(host), Box::pin(register_identity(host)))).await;
 }

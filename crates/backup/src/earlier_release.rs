@@ -79,12 +79,7 @@ impl Selection {
         if self.manifest.header.is_some() {
             return Ok(BTreeSet::new());
         }
-        self.caveats.warnings.push(
-            "an earlier release archived this second: its time is that of one clock, it has no transaction tokens, and \
-             a table setting that changed and changed back within one manifest is not in it"
-                .into(),
-        );
-        self.check_clock_step();
+        self.report_format_limits();
         let directory = self.manifest_name.rsplit_once('/').unwrap_or_default().0;
         let names = manifests.keys().filter(|name| name.starts_with(directory));
         let get_number = |name: &str| parse_name_numbers(name).next().unwrap_or(0);
@@ -95,7 +90,13 @@ impl Selection {
         Ok(self.compare_manifests(earlier.first(), &later, exported_id))
     }
 
-    fn check_clock_step(&mut self) {
+    /// Reports what no manifest of that version has, and a step of its clock.
+    fn report_format_limits(&mut self) {
+        self.caveats.warnings.push(
+            "an earlier release archived this second: its time is that of one clock, it has no transaction tokens, and \
+             a table setting that changed and changed back within one manifest is not in it"
+                .into(),
+        );
         let hybrid_seconds = Duration::from_nanos(self.point.timestamp.0).as_secs();
         if self.point.unix_seconds > hybrid_seconds + MAX_CLOCK_LEAD_SECONDS {
             self.report_wrong_time(format!(
@@ -231,44 +232,44 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 64")]
-    fn test_time_to_live_that_was_disabled_only_within_one_manifest_stays_disabled() {
+    fn test_time_to_live_that_was_disabled_only_within_one_manifest_gives_a_warning() {
         // It is disabled from second 7 to second 9, and each manifest has the definition of its last second.
         let find_attribute = |unix_seconds| (!(7..=9).contains(&unix_seconds)).then_some("expiry");
         let [earlier, manifest, later] =
             [1..=5, 6..=10, 11..=15].map(|seconds| build_manifest(seconds.clone(), 99, find_attribute(*seconds.end())));
-        let (is_disabled, _) = check_point(&earlier, manifest, later, 8);
-        assert!(is_disabled, "known issue 64: the time to live is restored");
+        let mut selection = build_selection(manifest.points[2], manifest);
+        selection.report_format_limits();
+        assert!(selection.compare_manifests(Some(&earlier), &[later], None).is_empty(), "no manifest shows the change");
+        assert!(selection.caveats.warnings.concat().contains("changed and changed back"));
     }
 
     #[test]
-    #[should_panic(expected = "known issue 6:")]
-    fn test_second_of_a_clock_that_was_ahead_from_its_start_fails_the_restore() {
+    fn test_step_of_the_only_clock_fails_the_restore_and_its_constant_lead_gives_a_warning() {
         // The hybrid clock starts at the wall clock, and follows no later step of it.
-        let is_reported = |initial_lead_seconds: u64, step_seconds: u64| {
+        let check_clock = |initial_lead_seconds: u64, step_seconds: u64| {
             let hybrid_time = Duration::from_secs(1_000 + initial_lead_seconds);
             let timestamp = Timestamp(hybrid_time.as_nanos() as u64);
             let point = Point { unix_seconds: hybrid_time.as_secs() + step_seconds, timestamp };
             let mut selection = build_selection(point, Manifest::default());
-            selection.check_clock_step();
-            !selection.caveats.uncertainties.is_empty()
+            selection.report_format_limits();
+            selection.caveats
         };
-        assert_eq!([is_reported(0, 0), is_reported(0, 15)], [false, true]);
-        assert!(is_reported(15, 0), "known issue 6: the restore succeeds with the state of 15 s earlier");
+        assert_eq!([check_clock(0, 0).uncertainties.len(), check_clock(0, 15).uncertainties.len()], [0, 1]);
+        assert!(check_clock(15, 0).warnings.concat().contains("its time is that of one clock"));
     }
 
     #[test]
-    #[should_panic(expected = "known issue 65")]
-    fn test_imported_table_that_was_deleted_before_the_last_round_fails_the_restore() {
+    fn test_imported_table_that_was_deleted_before_the_last_round_is_named() {
         // The table is imported in second 6, and deleted between second 10 and its round, so no group reports the load.
-        let is_reported = |later: &[Manifest]| {
+        let check_table = |later: &[Manifest]| {
             let manifest = build_manifest(6..=10, 10, None);
             let mut selection = build_selection(manifest.points[2], manifest);
             selection.compare_manifests(Some(&build_manifest(1..=5, 0, None)), later, None);
-            !selection.caveats.uncertainties.is_empty()
+            selection.caveats
         };
-        assert!(is_reported(&[build_manifest(11..=15, 10, None)]), "a later manifest shows the deletion");
-        assert!(is_reported(&[]), "known issue 65: the restore succeeds with an empty table");
+        // Only a later manifest shows the deletion.
+        assert!(check_table(&[build_manifest(11..=15, 10, None)]).uncertainties.concat().contains("orders"));
+        assert!(check_table(&[]).warnings.concat().contains("orders"));
     }
 
     #[test]

@@ -110,6 +110,15 @@ impl BackupConfig {
     }
 }
 
+/// The result of a query of the machines' wall clocks.
+#[derive(Clone, Debug)]
+pub struct ClockReadings {
+    /// The Unix seconds of up to two other machines. It is empty in a cluster of one machine.
+    pub other_seconds: Vec<u64>,
+    /// This machine's clock follows a time service, or the operator trusts it.
+    pub is_own_clock_synchronized: bool,
+}
+
 /// A node. Neither it nor its futures need to be `Send`.
 pub trait Host {
     /// The client of an object store.
@@ -148,8 +157,8 @@ pub trait Host {
     /// Returns the time since some moment before the node started. It is never set.
     fn read_monotonic_clock(&self) -> Duration;
 
-    /// Returns the Unix seconds of up to two other machines' wall clocks, or `None` if there are some and none answers.
-    fn fetch_other_clocks(&self) -> impl Future<Output = Option<Vec<u64>>>;
+    /// Queries the other machines' wall clocks. Returns `None` if there are some and none answers.
+    fn fetch_other_clocks(&self) -> impl Future<Output = Option<ClockReadings>>;
 
     /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;

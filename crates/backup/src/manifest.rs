@@ -4,7 +4,9 @@
 //! timestamp is at or below one of its points.
 
 use crate::block::{Block, create_damage_error};
+use crate::evidence::TimeEvidence;
 use crate::listing::list_own_objects;
+use crate::log_index::IndexedBlock;
 use crate::points::{Sample, is_same_table};
 use crate::{Archive, BackupError, Host, ObjectInfo, Result};
 use bytes::Bytes;
@@ -17,7 +19,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Covers every object of an archive.
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
+/// The version without [`Header::time_evidence`] and [`Manifest::segment_blocks`].
+const UNBOUNDED_FORMAT_VERSION: u8 = 3;
 /// The version without [`Header::ordered_seconds`].
 const UNORDERED_FORMAT_VERSION: u8 = 2;
 /// The version without a [`Header`].
@@ -77,7 +81,7 @@ pub(crate) fn parse_name_numbers(object_name: &str) -> impl Iterator<Item = u64>
 }
 
 /// A restorable state: every write up to `timestamp`, which the cluster's hybrid clock showed in that second.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Point {
     pub unix_seconds: u64,
     pub timestamp: Timestamp,
@@ -104,7 +108,7 @@ pub(crate) struct Base {
 pub(crate) struct Header {
     /// The last seconds before the manifest's points that no base can restore. They give the ages of tokens.
     pub unrestorable_points: Vec<Point>,
-    /// The seconds on which the wall clocks or the groups' hybrid clocks disagreed, each with the lead of the clock that disagreed.
+    /// The seconds on which clocks disagreed, each with the lead of the clock that disagreed. Empty since version 4.
     pub clock_disagreements: BTreeMap<u64, i64>,
     /// The history continues from copied or rolled-back disks, and no operator has confirmed it.
     pub is_unconfirmed: bool,
@@ -113,6 +117,9 @@ pub(crate) struct Header {
     /// The seconds whose timestamps are known to separate the writes in real time. They follow the other fields.
     #[serde(skip)]
     pub ordered_seconds: BTreeSet<u64>,
+    /// The evidence for each point, by its second. It follows `ordered_seconds`.
+    #[serde(skip)]
+    pub time_evidence: BTreeMap<u64, TimeEvidence>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -134,6 +141,10 @@ pub(crate) struct Manifest {
     pub tables: Vec<(Arc<TableRecord>, RangeInclusive<u64>)>,
     /// Those of `tables` that cannot be restored from `base`.
     pub uncovered_table_ids: BTreeSet<TableId>,
+    /// The blocks of the uploaded logs, by their segment's index. Any other segment can have any key. It follows the other
+    /// fields.
+    #[serde(skip)]
+    pub segment_blocks: BTreeMap<usize, Vec<IndexedBlock>>,
 }
 
 /// The first fields of a [`Manifest`]. The others can be as large as the catalog.
@@ -154,7 +165,8 @@ pub(crate) struct ChainLink {
 
 impl ChainLink {
     async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
-        let (header, content) = read_content(archive, name).await?;
+        let object = archive.get_object(name, None).await?;
+        let (_, header, content) = split_object(&object, name)?;
         let mut link: Self = take_stored(&mut &*content);
         let header = header.unwrap_or_default();
         let ordered_points = link.points.iter().filter(|point| header.ordered_seconds.contains(&point.unix_seconds));
@@ -164,18 +176,20 @@ impl ChainLink {
     }
 }
 
-/// Returns the header of the manifest `name`, and the verified encoding of its other fields.
-async fn read_content(archive: &impl Archive, name: &str) -> Result<(Option<Header>, Bytes)> {
-    let object = archive.get_object(name, None).await?;
+/// Returns the format version and the header of the manifest `name`, and the verified encoding of its other fields.
+fn split_object<'a>(object: &'a [u8], name: &str) -> Result<(u8, Option<Header>, &'a [u8])> {
     match object.split_last_chunk().filter(|(content, checksum)| xxh3_64(content).to_le_bytes() == **checksum) {
-        Some(([FIRST_FORMAT_VERSION, content @ ..], _)) => Ok((None, object.slice_ref(content))),
-        Some(([version @ (UNORDERED_FORMAT_VERSION | FORMAT_VERSION), content @ ..], _)) => {
+        Some(([FIRST_FORMAT_VERSION, content @ ..], _)) => Ok((FIRST_FORMAT_VERSION, None, content)),
+        Some(([version @ UNORDERED_FORMAT_VERSION..=FORMAT_VERSION, content @ ..], _)) => {
             let mut content = content;
             let mut header: Header = take_stored(&mut content);
-            if *version == FORMAT_VERSION {
+            if *version > UNORDERED_FORMAT_VERSION {
                 header.ordered_seconds = take_stored(&mut content);
             }
-            Ok((Some(header), object.slice_ref(content)))
+            if *version > UNBOUNDED_FORMAT_VERSION {
+                header.time_evidence = take_stored(&mut content);
+            }
+            Ok((*version, Some(header), content))
         }
         Some(([version, ..], _)) => Err(BackupError::Permanent(format!(
             "the object {name} has format_version={version}, and this program reads up to {FORMAT_VERSION}"
@@ -193,13 +207,27 @@ impl Manifest {
         names.generate_name(host, MANIFEST_DIRECTORY, &label)
     }
 
-    pub async fn write_object(&self, archive: &impl Archive, name: &str) -> Result<()> {
+    fn encode_object(&self) -> Bytes {
         let mut content = vec![FORMAT_VERSION];
         let header = self.header.clone().unwrap_or_default();
-        encode_into(&(&header, &header.ordered_seconds), &mut content);
-        encode_into(self, &mut content);
+        encode_into(&(&header, &header.ordered_seconds, &header.time_evidence), &mut content);
+        encode_into(&(self, &self.segment_blocks), &mut content);
         content.extend(xxh3_64(&content).to_le_bytes());
-        archive.put_object(name, content.into()).await
+        content.into()
+    }
+
+    fn decode_object(object: &[u8], name: &str) -> Result<Self> {
+        let (version, header, content) = split_object(object, name)?;
+        let fields = match version > UNBOUNDED_FORMAT_VERSION {
+            true => decode(content),
+            false => decode(content).map(|manifest| (manifest, BTreeMap::new())),
+        };
+        let (manifest, segment_blocks) = fields.map_err(|_| create_damage_error(name))?;
+        Ok(Self { header, segment_blocks, ..manifest })
+    }
+
+    pub async fn write_object(&self, archive: &impl Archive, name: &str) -> Result<()> {
+        archive.put_object(name, self.encode_object()).await
     }
 
     /// Adds the points of `samples`, whose seconds ascend, and their tables.
@@ -219,16 +247,28 @@ impl Manifest {
                 }
             }
         }
-        let disagreements = samples.iter().filter_map(|s| Some((s.point.unix_seconds, s.disagreement_seconds?)));
         let header = self.header.get_or_insert_default();
-        header.clock_disagreements.extend(disagreements);
         header.ordered_seconds.extend(samples.iter().filter(|s| s.is_ordered).map(|s| s.point.unix_seconds));
         self.points.extend(samples.iter().map(|sample| sample.point));
     }
 
     pub async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
-        let (header, content) = read_content(archive, name).await?;
-        Ok(Self { header, ..decode(&content).map_err(|_| create_damage_error(name))? })
+        Self::decode_object(&archive.get_object(name, None).await?, name)
+    }
+
+    /// Returns whether `point` is known to separate the writes in real time.
+    pub fn is_ordered(&self, point: Point) -> bool {
+        self.header.as_ref().is_some_and(|header| header.ordered_seconds.contains(&point.unix_seconds))
+    }
+
+    /// See [`Header::is_unconfirmed`].
+    pub fn is_unconfirmed(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.is_unconfirmed)
+    }
+
+    /// Returns `None` in a manifest of version 3 or lower.
+    pub fn get_time_evidence(&self, point: Point) -> Option<TimeEvidence> {
+        self.header.as_ref()?.time_evidence.get(&point.unix_seconds).copied()
     }
 
     /// Returns the tables of `point` that can be restored, and the others.
@@ -278,4 +318,22 @@ pub(crate) async fn read_manifest_chain(
         }
     }
     Ok((base, segments))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_model::KeyPosition;
+
+    #[test]
+    fn test_manifest_stores_the_index_of_its_log() {
+        let [first_position, last_position] = [1, 2].map(|hash| KeyPosition { table_id: TableId(7), hash });
+        let blocks = vec![IndexedBlock { first_position, last_position, size_bytes: 3, checksum: 4 }];
+        let manifest = Manifest { segment_blocks: [(0, blocks)].into(), ..Manifest::default() };
+        let object = manifest.encode_object();
+        assert_eq!(
+            (object[0], Manifest::decode_object(&object, "").unwrap().segment_blocks),
+            (4, manifest.segment_blocks)
+        );
+    }
 }

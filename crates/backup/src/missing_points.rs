@@ -7,6 +7,7 @@
 //! timestamp, so it displaces none of the coordinator's, and never sets the backup's time back.
 
 use crate::coordinator::find_controller_rank;
+use crate::evidence::ClockStatus;
 use crate::manifest::Point;
 use crate::point_log::{PointLog, are_seconds_skipped};
 use crate::points::{Sample, Samples, find_backup_table};
@@ -45,7 +46,7 @@ impl MissingPoints {
             |left: Point, right: Point| left.unix_seconds < right.unix_seconds && left.timestamp < right.timestamp;
         is_before(self.after, sample.point)
             && is_before(sample.point, self.before)
-            && sample.disagreement_seconds.is_none()
+            && !matches!(sample.clock_status, ClockStatus::Disputed { .. })
     }
 }
 
@@ -114,14 +115,13 @@ pub(crate) async fn supply_missing_points(host: &impl Host, samples: &Samples) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::points::Tables;
     use coppicedb_protocol::Timestamp;
 
     #[test]
     fn test_only_undisputed_samples_between_both_points_are_accepted() {
         let build_point = |unix_seconds, timestamp| Point { unix_seconds, timestamp: Timestamp(timestamp) };
         let missing_points = MissingPoints { after: build_point(10, 100), before: build_point(13, 130) };
-        for (point, disagreement_seconds, expected) in [
+        for (point, lead_seconds, expected) in [
             (build_point(11, 110), None, true),
             (build_point(11, 110), Some(5), false),
             (build_point(10, 110), None, false),
@@ -129,7 +129,9 @@ mod tests {
             (build_point(11, 100), None, false),
             (build_point(12, 130), None, false),
         ] {
-            let sample = Sample { point, tables: Tables::default(), disagreement_seconds, is_ordered: false };
+            let clock_status =
+                lead_seconds.map(|lead_seconds| ClockStatus::Disputed { lead_seconds }).unwrap_or_default();
+            let sample = Sample { point, clock_status, ..Sample::default() };
             assert_eq!(missing_points.accepts_sample(&sample), expected, "point={point:?}");
         }
     }
@@ -137,12 +139,7 @@ mod tests {
     #[test]
     fn test_standby_skips_a_second_only_after_those_with_more_samples() {
         let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
-        let build_sample = |&seconds: &u64| Sample {
-            point: build_point(seconds),
-            tables: Tables::default(),
-            disagreement_seconds: None,
-            is_ordered: false,
-        };
+        let build_sample = |&seconds: &u64| Sample { point: build_point(seconds), ..Sample::default() };
         for (seconds, request_age_ms, expected_count) in [
             (vec![1, 2, 3], 0, 3),
             (vec![1, 2, 8], 0, 2),

@@ -20,7 +20,7 @@ const MAX_GROUP_COUNT: usize = 2_048;
 /// A pause that some groups may have started.
 pub(crate) struct ClusterPause {
     pause_id: u64,
-    group_ids: Vec<GroupId>,
+    pub group_ids: Vec<GroupId>,
     /// The highest clock of the leaders, if all have paused.
     pub timestamp: Option<Timestamp>,
 }
@@ -44,7 +44,8 @@ async fn call_groups(
 }
 
 impl ClusterPause {
-    /// Pauses no group unless all leaders have just answered quickly, so that a failed one does not delay the others.
+    /// Pauses no group unless all leaders have just answered quickly, so that a failed one does not delay the others, and all
+    /// have budget for a pause.
     pub async fn start(host: &impl Host) -> Option<Self> {
         let group_ids = Some(list_data_groups(&host.get_map())).filter(|ids| ids.len() <= MAX_GROUP_COUNT)?;
         call_groups(host, &group_ids, ArchiveRequest::Probe, REPLY_TIMEOUT).await?;
@@ -59,7 +60,7 @@ impl ClusterPause {
     }
 
     /// Resumes the writes above [`Self::timestamp`], and returns whether that separates them.
-    pub async fn finish(self, host: &impl Host) -> bool {
+    pub async fn finish(&self, host: &impl Host) -> bool {
         let timestamp = self.timestamp.unwrap_or_default();
         let request = ArchiveRequest::ResumeWrites { pause_id: self.pause_id, timestamp };
         let Some(responses) = call_groups(host, &self.group_ids, request, CONFIRMATION_TIMEOUT).await else {

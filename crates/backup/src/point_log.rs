@@ -6,6 +6,8 @@
 //! it has no sample of: see [`crate::missing_points`].
 
 use crate::block::divide_into_batches;
+use crate::bounds::ClockExchange;
+use crate::evidence::ClockStatus;
 use crate::manifest::Point;
 use crate::missing_points::{MissingPoints, STANDBY_TIMEOUT, has_standby};
 use crate::points::{Sample, Samples, Tables, is_same_table};
@@ -32,8 +34,16 @@ enum Entry {
     Snapshot,
     PutTable(Arc<TableRecord>),
     DeleteTable(TableId),
+    /// The fields of a [`Sample`] other than its tables.
+    Sample {
+        point: Point,
+        clock_status: ClockStatus,
+        is_ordered: bool,
+        exchange: Option<ClockExchange>,
+    },
+    /// Only earlier releases write this and the following variants.
     Point(Point),
-    /// A point with its [`Sample::disagreement_seconds`].
+    /// A point with the lead of [`ClockStatus::Disputed`].
     DisputedPoint(Point, i64),
     /// Follows a point that has [`Sample::is_ordered`], and holds its timestamp.
     Ordered(Timestamp),
@@ -137,11 +147,18 @@ impl PointLog {
                 }
                 Entry::PutTable(table) => self.tables.insert_mut(table.id, table),
                 Entry::DeleteTable(table_id) => _ = self.tables.remove_mut(&table_id),
-                Entry::Point(point) => points.push_back(self.apply_point(point, None)),
-                Entry::DisputedPoint(point, seconds) => points.push_back(self.apply_point(point, Some(seconds))),
+                Entry::Sample { point, clock_status, is_ordered, exchange } => {
+                    points.push_back(Sample { clock_status, is_ordered, exchange, ..self.apply_point(point) });
+                }
+                Entry::Point(point) => points.push_back(self.apply_point(point)),
+                Entry::DisputedPoint(point, lead_seconds) => {
+                    let clock_status = ClockStatus::Disputed { lead_seconds };
+                    points.push_back(Sample { clock_status, ..self.apply_point(point) });
+                }
                 Entry::Ordered(timestamp) => {
                     if let Some(sample) = points.back_mut().filter(|sample| sample.point.timestamp == timestamp) {
                         sample.is_ordered = true;
+                        sample.exchange = Some(ClockExchange::from_ordered_point(sample.point));
                     }
                 }
             }
@@ -149,9 +166,9 @@ impl PointLog {
         self.end_index += 1;
     }
 
-    fn apply_point(&mut self, point: Point, disagreement_seconds: Option<i64>) -> Sample {
+    fn apply_point(&mut self, point: Point) -> Sample {
         self.last_point = Some(point);
-        Sample { point, tables: self.tables.clone(), disagreement_seconds, is_ordered: false }
+        Sample { point, tables: self.tables.clone(), ..Sample::default() }
     }
 
     /// Returns the entries for those of `samples` that follow the log's last point.
@@ -167,11 +184,8 @@ impl PointLog {
                 tables = Tables::default();
             }
             append_table_changes(&mut entries, &tables, &sample.tables);
-            entries.push(match sample.disagreement_seconds {
-                Some(seconds) => Entry::DisputedPoint(sample.point, seconds),
-                None => Entry::Point(sample.point),
-            });
-            entries.extend(sample.is_ordered.then_some(Entry::Ordered(sample.point.timestamp)));
+            let &Sample { point, clock_status, is_ordered, exchange, .. } = sample;
+            entries.push(Entry::Sample { point, clock_status, is_ordered, exchange });
             (tables, last_point) = (sample.tables.clone(), Some(sample.point));
         }
         entries
@@ -257,12 +271,7 @@ mod tests {
     fn test_only_unstored_samples_and_the_newest_one_stay_in_memory() {
         let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
         for (stored_seconds, expected_count) in [(None, 4), (Some(2), 2), (Some(4), 1)] {
-            let build_sample = |seconds| Sample {
-                point: build_point(seconds),
-                tables: Tables::default(),
-                disagreement_seconds: None,
-                is_ordered: false,
-            };
+            let build_sample = |seconds| Sample { point: build_point(seconds), ..Sample::default() };
             let mut samples = (1..=4).map(build_sample).collect();
             discard_stored_samples(&mut samples, stored_seconds.map(build_point));
             assert_eq!(samples.len(), expected_count, "stored_seconds={stored_seconds:?}");

@@ -9,10 +9,13 @@
 //! A sample has exactly the table changes up to its timestamp. If the controller does not know those, as after a change
 //! of its leader, the sample is taken again within its second.
 
+use crate::bounds::ClockExchange;
 use crate::clock::{Adjustment, AgreedClock, compute_delay};
-use crate::cluster::{call_archive, list_groups_of_distinct_leaders, read_timestamp};
+use crate::cluster::{call_archive, list_data_groups, list_groups_of_distinct_leaders, read_timestamp};
 use crate::controller_outage::ControllerOutage;
 use crate::coordinator::find_controller_rank;
+use crate::evidence::ClockStatus;
+use crate::group_clocks::{ClockReading, GroupClocks};
 use crate::manifest::Point;
 use crate::ordered_point::ClusterPause;
 use crate::{Host, Result};
@@ -21,7 +24,7 @@ use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, BACKUP_TABLE_NAME, ChangedTable, ClusterMap, GroupId, TableRecord, Timestamp,
     is_valid_table_name,
 };
-use futures_util::future::{join, ready, select_ok};
+use futures_util::future::{join, join3, ready, select_ok};
 use futures_util::{StreamExt, stream};
 use std::collections::VecDeque;
 use std::{cell::RefCell, sync::Arc, time::Duration};
@@ -47,12 +50,13 @@ const MIN_TABLE_CHANGE_DELAY: Duration = Duration::from_millis(100);
 pub(crate) type Tables = rpds::RedBlackTreeMap<TableId, Arc<TableRecord>>;
 
 /// A point that is not yet restorable, with the tables of its time.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Sample {
     pub point: Point,
     pub tables: Tables,
-    /// See [`crate::clock::Adjustment::disagreement_seconds`] and [`crate::clock_offsets`].
-    pub disagreement_seconds: Option<i64>,
+    pub clock_status: ClockStatus,
+    /// The latest exchange of the sampling node. It is stored with the point, and so outlasts that node.
+    pub exchange: Option<ClockExchange>,
     /// The timestamp is known to separate the writes in real time.
     pub is_ordered: bool,
 }
@@ -125,55 +129,53 @@ fn has_clock_gained(earlier: Timestamp, later: Timestamp, elapsed: Duration) -> 
 /// The result of one try to take a sample.
 enum SampleCandidate {
     Confirmed {
-        sample: Sample,
+        sample: Box<Sample>,
         /// Only the hybrid clocks tell whether a table change preceded the sample.
         has_concurrent_change: bool,
+        /// The data groups that the controller had after the sample.
+        group_ids: Vec<GroupId>,
+        /// The query of the wall clocks that confirmed the second.
+        adjustment: Adjustment,
     },
     UnknownTables,
 }
 
-/// Returns the sample of the current second, unless it cannot be confirmed.
+/// Returns the sample of the current second, unless it cannot be confirmed. Only the coordinator's can be ordered.
 async fn take_sample(
     host: &impl Host,
     clock: &AgreedClock,
     samples: &Samples,
     outage: &ControllerOutage,
+    group_clocks: &GroupClocks,
 ) -> Option<Sample> {
-    let (adjustment, unix_seconds) = (clock.get_adjustment()?, clock.read_time(host)?.as_secs());
-    let mut candidate = take_first_candidate(host, clock, samples, outage, (adjustment, unix_seconds)).await?;
+    let second = (clock.get_adjustment()?, clock.read_time(host)?.as_secs());
+    let local_map = host.get_map();
+    let mut answers = group_clocks.collect_answers(list_data_groups(&local_map));
+    let pause = if find_controller_rank(host) == Some(0) { ClusterPause::start(host).await } else { None };
+    let paused_at = ClockReading::from_clock(host, clock);
+    let leader_timestamp = pause.as_ref().and_then(|pause| pause.timestamp);
+    let finish_pause = async {
+        let pause = pause?;
+        let timestamp = pause.finish(host).await.then_some(leader_timestamp?)?;
+        group_clocks.record_pause(&pause.group_ids, paused_at?, timestamp);
+        answers = group_clocks.collect_answers(pause.group_ids);
+        Some(timestamp)
+    };
+    let candidate = confirm_sample(host, clock, samples, outage, second, local_map, leader_timestamp);
+    let (ordered_timestamp, mut candidate) = join(finish_pause, candidate).await;
     for _ in 1..MAX_SAMPLE_TRY_COUNT {
-        if !matches!(candidate, SampleCandidate::UnknownTables) {
+        if !matches!(candidate, Some(SampleCandidate::UnknownTables)) {
             break;
         }
         // The leaders refuse another pause so soon, so this try is not ordered.
-        candidate =
-            confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), host.get_map(), None).await?;
+        candidate = confirm_sample(host, clock, samples, outage, second, host.get_map(), None).await;
     }
-    let SampleCandidate::Confirmed { sample, .. } = candidate else { return None };
-    Some(sample)
-}
-
-/// Makes the first try for the sample of `unix_seconds`. Only the coordinator's can be ordered.
-async fn take_first_candidate(
-    host: &impl Host,
-    clock: &AgreedClock,
-    samples: &Samples,
-    outage: &ControllerOutage,
-    (adjustment, unix_seconds): (Adjustment, u64),
-) -> Option<SampleCandidate> {
-    let local_map = host.get_map();
-    let pause = if find_controller_rank(host) == Some(0) { ClusterPause::start(host).await } else { None };
-    let Some(pause) = pause else {
-        return confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), local_map, None).await;
+    let SampleCandidate::Confirmed { sample, has_concurrent_change, group_ids, adjustment } = candidate? else {
+        return None;
     };
-    let timestamp = pause.timestamp;
-    let candidate = confirm_sample(host, clock, samples, outage, (adjustment, unix_seconds), local_map, timestamp);
-    let (is_ordered, candidate) = join(pause.finish(host), candidate).await;
-    let mut candidate = candidate?;
-    if let SampleCandidate::Confirmed { sample, has_concurrent_change: false } = &mut candidate {
-        sample.is_ordered = is_ordered && Some(sample.point.timestamp) == timestamp;
-    }
-    Some(candidate)
+    let is_ordered = !has_concurrent_change && Some(sample.point.timestamp) == ordered_timestamp;
+    let exchange = answers.and_then(|answers| answers.build_exchange(&group_ids, adjustment.get_origin_range()));
+    Some(Sample { is_ordered, exchange, ..*sample })
 }
 
 /// Returns a sample of `unix_seconds`, with `leader_timestamp` unless that is missing or already outdated.
@@ -210,6 +212,7 @@ async fn confirm_sample(
     let map = outage.fetch_map(host).await?;
     let (map_version, is_map_of_same_second) = (map.version, is_same_second());
     let are_tables_equal = extract_tables(&map, &local_tables).ptr_eq(&local_tables);
+    let group_ids = list_data_groups(&map);
     drop(map);
     let (mut tables, mut has_concurrent_change) = (local_tables.clone(), false);
     // Equal tables can have changed and changed back.
@@ -241,9 +244,9 @@ async fn confirm_sample(
             return None;
         }
     }
-    let disagreement_seconds = adjustment.disagreement_seconds;
-    let sample = Sample { point: Point { unix_seconds, timestamp }, tables, disagreement_seconds, is_ordered: false };
-    Some(SampleCandidate::Confirmed { sample, has_concurrent_change })
+    let clock_status = adjustment.clock_status;
+    let sample = Sample { point: Point { unix_seconds, timestamp }, tables, clock_status, ..Sample::default() };
+    Some(SampleCandidate::Confirmed { sample: sample.into(), has_concurrent_change, group_ids, adjustment })
 }
 
 /// Returns the system table of the running backup, if the node's map has one.
@@ -252,7 +255,8 @@ pub(crate) fn find_backup_table(host: &impl Host) -> Option<TableId> {
 }
 
 /// Appends a sample for each second in which a backup runs and this node can become its coordinator.
-pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, samples: &Samples) {
+pub(crate) async fn collect_samples(host: &impl Host, samples: &Samples) {
+    let (clock, group_clocks) = (&AgreedClock::default(), &GroupClocks::default());
     let outage = ControllerOutage::default();
     let is_needed = || find_controller_rank(host).is_some() && find_backup_table(host).is_some();
     let wait_for_second = async |()| {
@@ -272,7 +276,11 @@ pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, sampl
         ready(())
     };
     let seconds = stream::repeat(()).then(wait_for_second);
-    let new_samples =
-        seconds.map(|()| take_sample(host, clock, samples, &outage)).buffered(MAX_UNCONFIRMED_SAMPLE_COUNT);
-    join(clock.follow_machines(host, is_needed), new_samples.for_each(append_sample)).await;
+    let new_samples = seconds
+        .map(|()| take_sample(host, clock, samples, &outage, group_clocks))
+        .buffered(MAX_UNCONFIRMED_SAMPLE_COUNT);
+    // A standby's samples are used only if the coordinator fails, so only then does it need the groups' answers.
+    let needs_answers = || is_needed() && (find_controller_rank(host) == Some(0) || outage.is_ongoing(host));
+    let follow_groups = group_clocks.follow_groups(host, clock, needs_answers);
+    join3(clock.follow_machines(host, is_needed), follow_groups, new_samples.for_each(append_sample)).await;
 }

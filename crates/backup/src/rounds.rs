@@ -11,10 +11,9 @@
 use crate::backup_state::Backup;
 use crate::base::scan_base;
 use crate::block::Block;
-use crate::clock::AgreedClock;
-use crate::clock_jumps::ClockJumps;
-use crate::clock_offsets::{compute_upper_bounds, measure_round_offset_ms};
+use crate::bounds::compute_bounds;
 use crate::cluster::{call_archive, create_response_error, list_data_groups, read_timestamp, wait_for_map};
+use crate::evidence::TimeEvidence;
 use crate::gaps::{GapCause, record_gap};
 use crate::history::{HistoryGuard, Verdict};
 use crate::lease::LeaseCounts;
@@ -23,7 +22,7 @@ use crate::point_log::{is_later_point, run_point_log};
 use crate::points::{Sample, Samples};
 use crate::retention::{RetainedBase, record_base};
 use crate::scan_progress::{ScanProgress, ScanState};
-use crate::segment::UploadTask;
+use crate::segment::{IndexedSegment, UploadTask};
 use crate::state::StoredState;
 use crate::table_times::record_table_times;
 use crate::task::{Task, run_task};
@@ -88,7 +87,6 @@ fn is_table_covered(base: &Base, table_id: TableId, unlogged_ids: &BTreeSet<Tabl
 
 struct Archiver<'a, H: Host> {
     host: &'a H,
-    clock: &'a AgreedClock,
     /// The points of the replicated log.
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
@@ -101,16 +99,10 @@ struct Archiver<'a, H: Host> {
 }
 
 /// Runs rounds until the backup stops or another coordinator takes over.
-pub(crate) async fn run_rounds(
-    host: &impl Host,
-    clock: &AgreedClock,
-    samples: &Samples,
-    state: StoredState<Option<Backup>>,
-) -> Result<()> {
+pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: StoredState<Option<Backup>>) -> Result<()> {
     let Some(backup) = state.value.clone().filter(|backup| backup.is_running(&host.get_map())) else { return Ok(()) };
     let archiver = Archiver {
         host,
-        clock,
         pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
         scan_progress: Rc::default(),
@@ -216,7 +208,7 @@ impl<H: Host> Archiver<'_, H> {
         backup: &Backup,
         manifest: &Manifest,
         group_id: GroupId,
-    ) -> Result<(LogMark, Vec<Block>)> {
+    ) -> Result<(LogMark, Vec<IndexedSegment>)> {
         // The first manifest precedes every base, so it needs no segments. The logs may have served another chain.
         let archived = manifest.positions.get(&group_id).copied().unwrap_or_default();
         let archived = backup.manifest_name.is_some().then_some(archived);
@@ -251,7 +243,6 @@ impl<H: Host> Archiver<'_, H> {
         let mut first_marks =
             unfinished_marks.unwrap_or_else(|| FirstMarks::new(self.host, backup.epoch, &group_ids, last_point));
         first_marks.collect_answers(self.host).await;
-        let answered_at = self.host.read_monotonic_clock();
         let last_point = first_marks.last_point;
         let mut cut = last_point.map(|point| point.timestamp).unwrap_or_default();
         let upload_log = async |&group_id: &GroupId| -> Result<_> {
@@ -276,8 +267,11 @@ impl<H: Host> Archiver<'_, H> {
                 (manifest.base, backup.base_timestamp, backup.scan) = (None, None, None);
                 self.base_scan.replace(BackgroundWork::IDLE);
             }
-            manifest.log_bytes += segments.iter().map(|segment| segment.size_bytes).sum::<u64>();
-            manifest.segments.extend(segments);
+            for (segment, blocks) in segments {
+                manifest.log_bytes += segment.size_bytes;
+                manifest.segment_blocks.insert(manifest.segments.len(), blocks);
+                manifest.segments.push(segment);
+            }
             self.is_backlogged.set(self.is_backlogged.get() || mark.is_backlogged);
             cut = cut.min(mark.resolved);
             map_version = map_version.max(mark.map_version);
@@ -293,19 +287,12 @@ impl<H: Host> Archiver<'_, H> {
         let mut unlogged_ids = BTreeSet::new();
         if is_complete {
             unlogged_ids = fetch_unlogged_table_ids(self.host, backup).await?;
-            let jumps = ClockJumps::fetch_reports(self.host, backup.epoch, &self.pending, answered_at).await?;
             let had_base = manifest.base.is_some();
             failure = self.adopt_base(&mut manifest, backup).err();
             if !had_base && manifest.base.is_some() {
                 backup.base_timestamp = Some(read_timestamp(self.host).await?);
             }
-            // The marks have advanced this node's hybrid clock to that of every group.
-            let timestamp = read_timestamp(self.host).await?;
-            let offset_ms = measure_round_offset_ms(self.host, self.clock, &self.pending, timestamp).await;
-            self.publish_points(&mut manifest, backup, cut, offset_ms, &jumps, &unlogged_ids);
-            if let Some(point) = last_point {
-                backup.lower_offset_bound.record_round(point, timestamp);
-            }
+            self.publish_points(&mut manifest, backup, cut, &unlogged_ids);
         }
         let scan_error = self.scan_progress.borrow().error.clone().filter(|_| manifest.base.is_none());
         let scan_problem = scan_error.map(|error| format!("the scan of the tables repeats a task: {error}"));
@@ -370,16 +357,17 @@ impl<H: Host> Archiver<'_, H> {
         manifest: &mut Manifest,
         backup: &mut Backup,
         cut: Timestamp,
-        current_offset_ms: Option<i64>,
-        jumps: &ClockJumps,
         unlogged_ids: &BTreeSet<TableId>,
     ) {
         let Some(base) = manifest.base.clone() else { return };
         let mut samples: Vec<Sample> = Vec::new();
         let mut unrestorable_points = Vec::new();
         let pending = self.pending.borrow();
-        let upper_bounds = compute_upper_bounds(&pending, current_offset_ms);
-        for (index, (sample @ &Sample { point, .. }, upper_bound_ms)) in pending.iter().zip(upper_bounds).enumerate() {
+        let published = backup.latest_point.map(|point| point.timestamp);
+        let unpublished = pending.range(pending.partition_point(|sample| Some(sample.point.timestamp) <= published)..);
+        let exchanges: Vec<_> = unpublished.clone().map(|sample| (sample.point, sample.exchange)).collect();
+        let all_bounds = compute_bounds(&exchanges, backup.includes_writes_before_ms);
+        for (sample @ &Sample { point, clock_status, .. }, bounds) in unpublished.zip(all_bounds) {
             if !is_later_point(point, backup.latest_point) {
                 continue;
             }
@@ -392,16 +380,15 @@ impl<H: Host> Archiver<'_, H> {
             {
                 break;
             }
-            let Some(upper_bound_ms) = upper_bound_ms else { break };
-            let group_disagreement = backup.lower_offset_bound.check_sample(sample, upper_bound_ms);
-            let group_disagreement = group_disagreement.or(jumps.find_disagreement(&pending, index, upper_bound_ms));
             let has_dropped_changes = std::mem::take(&mut backup.has_dropped_changes);
             if let Some(previous) = backup.latest_point.replace(point) {
                 let cause = if has_dropped_changes { GapCause::DroppedChanges } else { GapCause::UnrecordedTimes };
                 record_gap(&mut backup.gaps, previous.unix_seconds, point, cause);
             }
-            let disagreement_seconds = sample.disagreement_seconds.or(group_disagreement);
-            samples.push(Sample { disagreement_seconds, ..sample.clone() });
+            backup.includes_writes_before_ms = bounds.includes_writes_before_ms;
+            let header = manifest.header.get_or_insert_default();
+            header.time_evidence.insert(point.unix_seconds, TimeEvidence { bounds, clock_status });
+            samples.push(sample.clone());
         }
         manifest.add_samples(&samples);
         let table_ids = manifest.tables.iter().map(|(table, _)| table.id);

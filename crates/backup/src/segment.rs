@@ -1,11 +1,14 @@
-//! Copies a part of a group's change log to the archive. A segment is a sequence of encoded change records.
+//! Copies a part of a group's change log to the archive. A segment is a sequence of encoded change records, sorted by hash key.
 
 use crate::block::Block;
 use crate::cluster::{call_archive, create_response_error};
+use crate::log_index::{IndexedBlock, index_segment};
 use crate::manifest::ObjectNames;
 use crate::{Archive, Host, Result};
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, LogPosition, Timestamp};
 use serde::{Deserialize, Serialize};
+
+pub(crate) type IndexedSegment = (Block, Vec<IndexedBlock>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct UploadTask {
@@ -16,7 +19,7 @@ pub(crate) struct UploadTask {
 }
 
 impl UploadTask {
-    pub async fn upload_segments(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<Block>> {
+    pub async fn upload_segments(self, host: &impl Host, archive: &impl Archive) -> Result<Vec<IndexedSegment>> {
         let Self { names, group_id, mut after, through } = self;
         names.check_marker(archive).await?;
         let mut segments = Vec::new();
@@ -30,7 +33,9 @@ impl UploadTask {
             after = last_sequence;
             if content.len() >= host.get_config().object_bytes || (after == through.sequence && !content.is_empty()) {
                 let name = names.generate_data_name(host, "log");
-                segments.push(Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?);
+                let records = std::mem::take(&mut content).into();
+                let (sorted, blocks) = host.run_blocking(move || index_segment(&records)).await;
+                segments.push((Block::write_object(archive, &name, sorted).await?, blocks));
             }
         }
         Ok(segments)

@@ -1,10 +1,24 @@
 //! Finds the point that a restore or an export reads, and what the archive cannot vouch for in it.
 
+use crate::evidence::{ClockStatus, describe_dispute};
 use crate::listing::list_own_objects;
 use crate::manifest::{MANIFEST_DIRECTORY, Manifest, Point, parse_name_numbers};
+use crate::nearest_times::{Candidate, Requirement, find_nearest_times, is_ambiguous};
 use crate::{Archive, BackupError, Result, format_unix_time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+
+const AMBIGUITY_MESSAGE: &str = "the backup has that second twice, because a clock was set back or a copy of the \
+                                 cluster wrote to it; the state that was archived last applies";
+
+/// The operator's choice of a point.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeChoice {
+    /// `None` selects the latest point.
+    pub time: Option<u64>,
+    /// An uncertain `time` gives warnings instead of an error.
+    pub allow_uncertain: bool,
+}
 
 /// What the operator must know about the result of a job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -54,10 +68,24 @@ fn create_time_error(unix_seconds: u64, known_seconds: &BTreeSet<u64>, latest_se
     })
 }
 
+fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepted_times: Vec<u64>) -> BackupError {
+    let suggestion = match &Vec::from_iter(accepted_times.into_iter().map(format_unix_time))[..] {
+        [] => "no nearby time is accepted".into(),
+        [time] => format!("the nearest accepted time is {time}"),
+        times => format!("the nearest accepted times are {}", times.join(" and ")),
+    };
+    BackupError::Permanent(format!(
+        "time={} is uncertain: {}; {suggestion}; add --allow-uncertain to use the chosen time anyway",
+        format_unix_time(unix_seconds),
+        uncertainties.join("; ")
+    ))
+}
+
 impl Selection {
     /// Selects the point of `time`, or else the latest of all. Manifests are ordered by their names, because a wall
     /// clock that was ahead has left points with future times. A confirmed history precedes an unconfirmed one.
-    pub async fn find_point(archive: &impl Archive, manifests: &ManifestSeconds, time: Option<u64>) -> Result<Self> {
+    pub async fn find_point(archive: &impl Archive, manifests: &ManifestSeconds, choice: TimeChoice) -> Result<Self> {
+        let TimeChoice { time, allow_uncertain } = choice;
         let Some(&(_, latest_seconds)) = manifests.values().next_back() else {
             return Err(BackupError::Permanent("the source has no restorable backup".into()));
         };
@@ -76,30 +104,30 @@ impl Selection {
                 selections.push(Self { point, manifest, manifest_name, is_time_chosen, caveats: Caveats::default() });
             }
         }
-        selections.sort_by_key(Self::is_unconfirmed);
-        let mut selections = selections.into_iter();
-        let mut selection =
-            selections.next().ok_or_else(|| create_time_error(unix_seconds, &known_seconds, latest_seconds))?;
-        if selections
-            .any(|other| other.point != selection.point && other.is_unconfirmed() == selection.is_unconfirmed())
-        {
-            selection.caveats.uncertainties.push(
-                "the backup has that second twice, because a clock was set back or a copy of the cluster wrote to it; \
-                 this is the state that was archived last"
-                    .into(),
-            );
+        let candidates = Vec::from_iter(selections.iter().map(|other| Candidate::new(&other.manifest, other.point)));
+        let ambiguity = is_ambiguous(&candidates).then(|| String::from(AMBIGUITY_MESSAGE));
+        let selection = selections.into_iter().min_by_key(|selection| selection.manifest.is_unconfirmed());
+        let mut selection = selection.ok_or_else(|| create_time_error(unix_seconds, &known_seconds, latest_seconds))?;
+        if let Some(evidence) = selection.manifest.get_time_evidence(selection.point) {
+            let mut uncertainties = evidence.list_uncertainties(unix_seconds);
+            uncertainties.extend(ambiguity);
+            if time.is_some() && !allow_uncertain && !uncertainties.is_empty() {
+                let accepted_times = find_nearest_times(archive, manifests, unix_seconds, Requirement::Accepted).await;
+                return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
+            }
+            selection.caveats.warnings = uncertainties;
+            if evidence.clock_status == ClockStatus::Unsynchronized {
+                selection.caveats.warnings.push(
+                    "no synchronized clock confirmed that time; it is that of the cluster's only machine, and the result \
+                     is off by the error of its clock"
+                        .into(),
+                );
+            }
+        } else {
+            selection.caveats.uncertainties.extend(ambiguity);
         }
         selection.check_header();
         Ok(selection)
-    }
-
-    /// Returns whether the point is known to separate the writes in real time.
-    pub fn is_ordered(&self) -> bool {
-        self.manifest.header.as_ref().is_some_and(|header| header.ordered_seconds.contains(&self.point.unix_seconds))
-    }
-
-    fn is_unconfirmed(&self) -> bool {
-        self.manifest.header.as_ref().is_some_and(|header| header.is_unconfirmed)
     }
 
     /// Reports that the second may have another name on a right clock.
@@ -111,10 +139,7 @@ impl Selection {
     fn check_header(&mut self) {
         let header = self.manifest.header.as_ref();
         if let Some(lead) = header.and_then(|header| header.clock_disagreements.get(&self.point.unix_seconds)) {
-            let other_time = format_unix_time(self.point.unix_seconds.saturating_add_signed(*lead));
-            self.report_wrong_time(format!(
-                "the machines' clocks disagreed on that second; by another clock, items can have the state of {other_time}"
-            ));
+            self.report_wrong_time(describe_dispute(self.point.unix_seconds, *lead));
         }
         if self.manifest.header.as_ref().is_some_and(|header| header.lacks_earlier_tokens) {
             self.caveats.warnings.push(
@@ -123,7 +148,7 @@ impl Selection {
                     .into(),
             );
         }
-        if self.is_unconfirmed() {
+        if self.manifest.is_unconfirmed() {
             self.caveats.warnings.push(
                 "this history began after disks were copied or rolled back, and nobody had confirmed it with `coppice \
                  backup start`, so it may be that of a copy; the seconds that a confirmed history has are \

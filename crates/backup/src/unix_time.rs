@@ -8,6 +8,11 @@ pub fn format_unix_time(unix_seconds: u64) -> String {
     time.and_then(|time| time.format(&Rfc3339).ok()).unwrap_or_else(|| unix_seconds.to_string())
 }
 
+/// Like [`format_unix_time`], with three digits of the fraction.
+pub fn format_unix_ms(unix_ms: u64) -> String {
+    format_unix_time(unix_ms / 1_000).replace('Z', &format!(".{:03}Z", unix_ms % 1_000))
+}
+
 /// Parses Unix seconds or RFC 3339, and rounds down to a second.
 pub fn parse_unix_time(text: &str) -> Result<u64, &'static str> {
     let number = text.parse::<f64>().ok().filter(|seconds| *seconds >= 0.0).map(|seconds| seconds as u64);

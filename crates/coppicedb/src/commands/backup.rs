@@ -6,7 +6,7 @@ use crate::report::{format_backup_status, format_count};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use coppicedb_api::Credentials;
-use coppicedb_backup::{JobStatus, Location, Request, S3Access, format_unix_time, parse_unix_time};
+use coppicedb_backup::{JobStatus, Location, Request, S3Access, format_unix_ms, format_unix_time, parse_unix_time};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -87,6 +87,9 @@ pub struct RestoreOptions {
     /// Unix seconds or RFC 3339 [default: the latest restorable time]
     #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
     time: Option<u64>,
+    /// Accept a --time whose state the backup cannot prove within 10 s, and print the reasons as warnings
+    #[arg(long, env = "COPPICE_ALLOW_UNCERTAIN")]
+    allow_uncertain: bool,
     /// Text to append to the name of each table
     #[arg(long, env = "COPPICE_TABLE_SUFFIX", value_name = "TEXT", default_value = "", allow_hyphen_values = true)]
     table_suffix: String,
@@ -97,8 +100,8 @@ pub struct RestoreOptions {
 }
 
 pub fn restore_tables(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { source, time, table_suffix, client, s3 } = options;
-    let request = Request::Restore { source: s3.build_location(source)?, time, table_suffix };
+    let RestoreOptions { source, time, allow_uncertain, table_suffix, client, s3 } = options;
+    let request = Request::Restore { source: s3.build_location(source)?, time, allow_uncertain, table_suffix };
     run_job(&client, &request, |job| {
         format!("Restored {} as of {}", format_count(job.table_count, "table", "tables"), format_job_time(job))
     })
@@ -153,6 +156,9 @@ pub struct ExportOptions {
     /// Unix seconds or RFC 3339 [default: the latest restorable time]
     #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
     time: Option<u64>,
+    /// Accept a --time whose state the backup cannot prove within 10 s, and print the reasons as warnings
+    #[arg(long, env = "COPPICE_ALLOW_UNCERTAIN")]
+    allow_uncertain: bool,
     #[command(flatten)]
     client: ClientOptions,
     #[command(flatten)]
@@ -160,10 +166,15 @@ pub struct ExportOptions {
 }
 
 pub fn export_table(options: ExportOptions) -> Result<()> {
-    let ExportOptions { table, destination, source, time, client, s3 } = options;
+    let ExportOptions { table, destination, source, time, allow_uncertain, client, s3 } = options;
     let source = source.map(|url| s3.build_location(url)).transpose()?;
-    let request =
-        Request::Export { source, time, table: table.clone(), destination: s3.build_location(destination.clone())? };
+    let request = Request::Export {
+        source,
+        time,
+        allow_uncertain,
+        table: table.clone(),
+        destination: s3.build_location(destination.clone())?,
+    };
     run_job(&client, &request, |job| {
         let destination = destination.trim_end_matches('/');
         let directory = job.directory.as_deref().unwrap_or_default();
@@ -173,6 +184,31 @@ pub fn export_table(options: ExportOptions) -> Result<()> {
 
 fn format_job_time(job: &JobStatus) -> String {
     job.time.map(format_unix_time).unwrap_or_default()
+}
+
+/// Returns a line for each known bound, after a line break.
+fn format_bounds(job: &JobStatus) -> String {
+    let lines = [
+        ("every write that was acknowledged before", job.bounds.includes_writes_before_ms),
+        ("no write that began after", job.bounds.excludes_writes_after_ms),
+    ];
+    let format_line =
+        |(text, bound_ms): (_, Option<_>)| Some(format!("\nThe result has {text} {}", format_unix_ms(bound_ms?)));
+    lines.into_iter().filter_map(format_line).collect()
+}
+
+fn format_order_warning(job: &JobStatus) -> String {
+    let interval = match job.bounds.includes_writes_before_ms.zip(job.bounds.excludes_writes_after_ms) {
+        Some((lower_ms, upper_ms)) => format!("between {} and {}", format_unix_ms(lower_ms), format_unix_ms(upper_ms)),
+        None => "near it".into(),
+    };
+    let nearest_time = job.nearest_ordered_time.map(format_unix_time);
+    let suggestion = nearest_time.map(|time| format!("; the nearest time with a confirmed order is {time}"));
+    format!(
+        "not every group has confirmed the order of that second; of two unrelated writes {interval}, the result can have \
+         the later and lack the earlier{}",
+        suggestion.unwrap_or_default()
+    )
 }
 
 /// Shows the progress of `job` on standard error, and returns its last status if it succeeds.
@@ -210,14 +246,11 @@ fn poll_job(client: &AdminClient, mut job: JobStatus, endpoint_timeout: Duration
 fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(&JobStatus) -> String) -> Result<()> {
     let client = AdminClient::from_options(options)?;
     let job = wait_for_job(&client, client.fetch_response(request)?)?;
-    let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) };
+    let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) + &format_bounds(&job) };
     writeln!(stdout(), "{text}")?;
     job.caveats.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
     if job.is_order_unverified {
-        eprintln!(
-            "WARNING: not every group has confirmed the order of that second; of two unrelated writes near it, the \
-             result can have the later and lack the earlier"
-        );
+        eprintln!("WARNING: {}", format_order_warning(&job));
     }
     check_job_result(job)
 }

@@ -2,7 +2,7 @@
 
 use super::backend::NodeBackend;
 use coppicedb_api::{Backend, BackupState};
-use coppicedb_backup::{BackupConfig, BackupStatus, Host, Location, Request, Response, Result};
+use coppicedb_backup::{BackupConfig, BackupStatus, ClockReadings, Host, Location, Request, Response, Result};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, TableRecord};
@@ -97,9 +97,11 @@ impl Host for BackupHost<'_> {
         self.0.get_shared_state().get_start_time().elapsed()
     }
 
-    async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
+    async fn fetch_other_clocks(&self) -> Option<ClockReadings> {
         match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
-            Some(Ok(AdminResponse::Time(time))) => Some(time.other_readings),
+            Some(Ok(AdminResponse::Time(time))) => {
+                Some(ClockReadings { other_seconds: time.other_readings, is_own_clock_synchronized: false })
+            }
             _ => None,
         }
     }

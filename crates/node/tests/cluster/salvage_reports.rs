@@ -116,13 +116,6 @@ fn salvage_checkpointed_half_trade() -> (Cluster, Table, Salvage) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 13")]
-fn test_salvage_of_a_minority_lists_a_half_trade_from_before_a_checkpoint() {
-    let (_, _, salvage) = salvage_checkpointed_half_trade();
-    assert!(!salvage.get_undecided_transactions().is_empty(), "known issue 13: only the trade's table is named");
-}
-
-#[test]
 fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
     let (cluster, buyers, salvage) = salvage_checkpointed_half_trade();
     assert!(salvage.get_undecided_transactions().is_empty() && salvage.find_unverified_time(&buyers.0).is_some());

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
-use coppicedb_backup::{Archive, BackupConfig, BackupError, Host, Location, ObjectInfo, Result, run_node};
+use coppicedb_backup::{
+    Archive, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, run_node,
+};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
     ArchiveRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, GroupId, GroupRequest,
@@ -17,7 +19,7 @@ use crate::simulation::Simulation;
 use crate::world::{Endpoint, Input};
 
 const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const START_UNIX_SECONDS: u64 = 1_000_000;
+pub(super) const START_UNIX_SECONDS: u64 = 1_000_000;
 
 /// Gets the method and the name of a request, and returns its delay or its error.
 type Interceptor = Box<dyn Fn(&str, &str) -> Result<Duration>>;
@@ -96,6 +98,8 @@ pub(super) struct SimulatedHost {
     pub agreed_lead_seconds: Rc<Cell<u64>>,
     /// No other machine answers a query of its clock.
     pub are_other_clocks_unreachable: Rc<Cell<bool>>,
+    /// Each machine reports that its clock follows no time service.
+    pub is_own_clock_unsynchronized: Rc<Cell<bool>>,
     /// The number of other machines whose clocks a query reads.
     pub other_clock_count: Rc<Cell<usize>>,
     /// Is subtracted from the clocks of the other machines.
@@ -133,6 +137,7 @@ impl SimulatedHost {
             clock_error_seconds: Rc::default(),
             agreed_lead_seconds: Rc::default(),
             are_other_clocks_unreachable: Rc::default(),
+            is_own_clock_unsynchronized: Rc::default(),
             other_clock_count: Rc::new(Cell::new(2)),
             other_clock_lag: Rc::default(),
             suspension: Rc::default(),
@@ -271,11 +276,14 @@ impl Host for SimulatedHost {
         now - (now.clamp(start, end) - start)
     }
 
-    async fn fetch_other_clocks(&self) -> Option<Vec<u64>> {
+    async fn fetch_other_clocks(&self) -> Option<ClockReadings> {
         let time = self.archive.simulation.get_time().saturating_sub(self.other_clock_lag.get());
         let unix_seconds =
             (START_UNIX_SECONDS + time.as_secs()).saturating_add_signed(self.clock_error_seconds.get().1);
-        (!self.are_other_clocks_unreachable.get()).then(|| vec![unix_seconds; self.other_clock_count.get()])
+        (!self.are_other_clocks_unreachable.get()).then(|| ClockReadings {
+            other_seconds: vec![unix_seconds; self.other_clock_count.get()],
+            is_own_clock_synchronized: !self.is_own_clock_unsynchronized.get(),
+        })
     }
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {

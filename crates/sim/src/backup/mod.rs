@@ -4,19 +4,20 @@ mod host;
 #[cfg(test)]
 mod tests;
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_backup::{
-    BackupConfig, BackupError, BackupStatus, Caveats, Host, JobStatus, Location, Request, Response,
+    BackupConfig, BackupError, BackupStatus, Caveats, Host, JobStatus, Location, Request, Response, TimeBounds,
 };
+use coppicedb_protocol::Timestamp;
 use futures::future::{RemoteHandle, try_join};
 
-use self::host::SimulatedHost;
+use self::host::{START_UNIX_SECONDS, SimulatedHost};
 use crate::operator::POLL_INTERVAL;
 use crate::profile::choose_duration;
 use crate::simulation::Simulation;
-use crate::workloads::{Receipts, check_real_time_order};
+use crate::workloads::{Receipts, TimedWrite, check_real_time_order};
 
 const TABLE_NAME: &str = "receipts";
 const LONG_RETENTION_SECONDS: u64 = 100_000;
@@ -30,6 +31,32 @@ pub(crate) struct BackupCheck {
 
 fn build_location() -> Location {
     Location { url: "memory".into(), s3_access: None }
+}
+
+fn build_restore(time: Option<u64>, table_suffix: &str, allow_uncertain: bool) -> Request {
+    Request::Restore { source: build_location(), time, allow_uncertain, table_suffix: table_suffix.into() }
+}
+
+/// Checks both `bounds` of the restore point `cut` against the true times at which the clients saw their `writes`.
+fn check_time_bounds(writes: &[TimedWrite], cut: Timestamp, bounds: TimeBounds) -> Result<()> {
+    let convert_bound = |bound_ms: Option<u64>| {
+        let bound_ms = bound_ms.with_context(|| format!("cut={cut:?} has an unknown bound: {bounds:?}"))?;
+        anyhow::Ok(Duration::from_millis(bound_ms).saturating_sub(Duration::from_secs(START_UNIX_SECONDS)))
+    };
+    let lower_bound = convert_bound(bounds.includes_writes_before_ms)?;
+    let upper_bound = convert_bound(bounds.excludes_writes_after_ms)?;
+    for write in writes {
+        let is_restored = write.timestamp <= cut;
+        ensure!(
+            is_restored || write.ended_at >= lower_bound,
+            "cut={cut:?} with lower_bound={lower_bound:?} lacks {write:?}"
+        );
+        ensure!(
+            !is_restored || write.started_at <= upper_bound,
+            "cut={cut:?} with upper_bound={upper_bound:?} has {write:?}"
+        );
+    }
+    Ok(())
 }
 
 impl BackupCheck {
@@ -92,10 +119,9 @@ impl BackupCheck {
         }
     }
 
-    /// Returns `None` if `time` is in a gap of the backup.
+    /// Restores `time` even if it is uncertain. Returns `None` if it is in a gap of the backup.
     async fn restore_tables(&self, time: Option<u64>, table_suffix: &str) -> Result<Option<JobStatus>> {
-        let request = Request::Restore { source: build_location(), time, table_suffix: table_suffix.into() };
-        if let Err(error) = self.execute_request(request).await {
+        if let Err(error) = self.execute_request(build_restore(time, table_suffix, true)).await {
             return if error.to_string().contains("gap") { Ok(None) } else { Err(error.into()) };
         }
         self.wait_for_job().await.map(Some)
@@ -133,8 +159,8 @@ impl BackupCheck {
         };
         ensure!(job.time == Some(time), "a restore of time={time} gave restored_time={:?}", job.time);
         let mut caveats = job.caveats.clone();
-        // Skewed or frozen clocks and a series of elections can dispute an unordered point. Its contents are still checked.
-        caveats.uncertainties.retain(|text| !(job.is_order_unverified && text.contains("clocks disagreed")));
+        // A long outage widens the bounds of an unordered point. They and its contents are still checked.
+        caveats.warnings.retain(|text| !(job.is_order_unverified && text.contains("a group did not answer")));
         ensure!(caveats == Caveats::default(), "a restore of time={time} has caveats={caveats:?}");
         let name = format!("{TABLE_NAME}{table_suffix}");
         let table_id = loop {
@@ -146,6 +172,7 @@ impl BackupCheck {
         };
         self.simulation.count_branch("restore verified");
         let cut = job.timestamp.context("a restore has no timestamp")?;
+        check_time_bounds(&self.receipts.timed_writes.borrow(), cut, job.bounds)?;
         if !job.is_order_unverified {
             check_real_time_order(&self.receipts.timed_writes.borrow(), cut)?;
         }

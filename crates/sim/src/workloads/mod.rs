@@ -24,9 +24,7 @@ use futures::future::{try_join, try_join_all, try_join4, try_join5};
 use self::bank::Bank;
 use self::overwrites::Overwrites;
 use self::queues::Queues;
-#[cfg(test)]
-pub(crate) use self::receipts::TimedWrite;
-pub(crate) use self::receipts::{Receipts, check_real_time_order};
+pub(crate) use self::receipts::{Receipts, TimedWrite, check_real_time_order};
 use self::registers::Registers;
 pub(crate) use self::registers::SCRATCH_TABLE_NAME;
 use self::reused_ids::check_reused_ids;

@@ -1,4 +1,4 @@
-//! A backup that commit 40d8802 wrote stays restorable, and continues after the upgrade.
+//! The backups that commits 40d8802 and 7d50ad21 wrote stay restorable, and continue after the upgrade.
 //!
 //! The archive has the data directory of a one-node cluster, and the destination of its running backup, which is relative
 //! to the node's working directory. After the last manifest, that cluster restored its tables with the suffix `-copy` and
@@ -14,6 +14,10 @@ const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/c
 /// Only the destination of a backup of that commit, during which one trade with a token added 100 gold.
 const TRADE_ARCHIVE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4-trade.tar.gz");
+/// Like [`ARCHIVE_PATH`], of commit 7d50ad21, whose node was killed with points that it had not archived. Four trades with
+/// the tokens `trade-0` to `trade-3` each moved 100 gold.
+const VERSION_3_ARCHIVE_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-8.tar.gz");
 const ARCHIVED_PEER_ADDRESS: &str = "127.0.0.1:17530";
 const LAST_ARCHIVED_TIME: u64 = 1_799_419_776;
 
@@ -22,6 +26,14 @@ struct Expected {
     archived_time: u64,
     archived_tables: BTreeMap<String, Value>,
     final_tables: BTreeMap<String, Value>,
+}
+
+#[derive(Deserialize)]
+struct Version3Expected {
+    #[serde(flatten)]
+    common: Expected,
+    pending_time: u64,
+    pending_tables: BTreeMap<String, Value>,
 }
 
 /// Extracts the members `names`, or else all.
@@ -90,7 +102,7 @@ fn test_running_backup_continues_after_the_upgrade() {
 fn test_running_backup_needs_a_confirmation_after_an_upgrade_at_a_new_address() {
     let sandbox = Sandbox::new();
     let expected = extract_archive(&sandbox, &[]);
-    let _node = sandbox.spawn_node(0, "");
+    let _node = sandbox.spawn_node(0, &format!("--moved-from {ARCHIVED_PEER_ADDRESS}"));
     let fetch_status = || sandbox.query_json(&sandbox.get_url(0), "backup status");
     wait_until("the backup pauses", || {
         fetch_status()["problem"].as_str().is_some_and(|text| text.contains("may be a copy"))
@@ -98,6 +110,40 @@ fn test_running_backup_needs_a_confirmation_after_an_upgrade_at_a_new_address() 
     let destination = fetch_status()["destination"].as_str().unwrap().to_owned();
     sandbox.expect_success(&format!("backup start --destination {destination} --endpoint {}", sandbox.get_url(0)));
     assert_backup_continues(&sandbox, &expected);
+}
+
+/// Returns a restorable time after the call.
+fn wait_until_archived(sandbox: &Sandbox) -> u64 {
+    let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
+    let mut latest_time = None;
+    wait_until("the backup has advanced", || {
+        latest_time = sandbox.query_json(&sandbox.get_url(0), "backup status")["latest_restorable_time"].as_u64();
+        // The archive's own times can be ahead of this machine's clock.
+        latest_time.is_some_and(|time| (unix_seconds..unix_seconds + 600).contains(&time))
+    });
+    latest_time.unwrap()
+}
+
+/// The extracted directory is a copy, so the chain continues under a new name. The pending time is in a new manifest, and
+/// needs the base and the log of the old ones.
+#[test]
+fn test_backup_of_manifest_version_3_is_restored_and_continues_in_its_chain() {
+    let sandbox = Sandbox::new();
+    extract_members(&sandbox, VERSION_3_ARCHIVE_PATH, &[]);
+    let expected: Version3Expected =
+        serde_json::from_slice(&fs::read(sandbox.get_path("expected.json")).unwrap()).unwrap();
+    let peer_port = sandbox.first_port + PEER_PORT_OFFSET;
+    let _node =
+        sandbox.spawn_node(0, &format!("--peer-listen 127.0.0.1:{peer_port} --advertise {ARCHIVED_PEER_ADDRESS}"));
+    for (time, expected_tables, expected_bound_count) in [
+        (wait_until_archived(&sandbox), &expected.common.final_tables, 2),
+        (expected.pending_time, &expected.pending_tables, 2),
+        (expected.common.archived_time, &expected.common.archived_tables, 0),
+    ] {
+        let output = sandbox.expect_success(&format_restore(&sandbox, time));
+        assert_eq!(output.matches("The result has ").count(), expected_bound_count, "output={output}");
+        assert_tables(&sandbox, time, expected_tables, json!("expiry"));
+    }
 }
 
 fn assert_backup_continues(sandbox: &Sandbox, expected: &Expected) {
@@ -110,44 +156,23 @@ fn assert_backup_continues(sandbox: &Sandbox, expected: &Expected) {
             .filter(|entry| entry.path().to_string_lossy().contains("-index-"))
             .count()
     };
-    let wait_until_archived = || {
-        let unix_seconds = UNIX_EPOCH.elapsed().unwrap().as_secs() + 1;
-        let mut latest_time = None;
-        wait_until("the backup has advanced", || {
-            latest_time = sandbox.query_json(&sandbox.get_url(0), "backup status")["latest_restorable_time"].as_u64();
-            // The archive's own times can be ahead of this machine's clock.
-            latest_time.is_some_and(|time| (unix_seconds..unix_seconds + 600).contains(&time))
-        });
-        latest_time.unwrap()
-    };
     wait_until("the tables are scanned again", || count_bases() == 2);
-    wait_until_archived();
-    assert_restored(sandbox, wait_until_archived(), &expected.final_tables);
+    wait_until_archived(sandbox);
+    assert_restored(sandbox, wait_until_archived(sandbox), &expected.final_tables);
     assert_archived_seconds(sandbox, expected);
     assert_eq!(fs::read_dir(sandbox.get_path("archive/manifests")).unwrap().count(), 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue 13")]
-fn test_trade_that_is_repeated_after_a_restore_of_the_last_release_applies_once() {
+fn test_restore_of_manifest_version_1_warns_that_it_has_no_tokens() {
     let cluster = Cluster::start_in(Sandbox::new(), "");
     let sandbox = &cluster.sandbox;
     extract_members(sandbox, TRADE_ARCHIVE_PATH, &[]);
     let source = sandbox.get_path("archive");
-    sandbox.expect_success(&format!("restore --source file://{} --endpoint {}", source.display(), sandbox.get_url(0)));
-    let mut client = cluster.create_client();
-    let read_gold = |client: &mut Client| {
-        let request = json!({ "TableName": "wallets", "Key": { "pk": { "S": "a" } }, "ConsistentRead": true });
-        client.call_operation("GetItem", &request).unwrap()["Item"]["gold"]["N"].take()
-    };
-    assert_eq!(read_gold(&mut client), "100");
-    let update = json!({
-        "TableName": "wallets",
-        "Key": { "pk": { "S": "a" } },
-        "UpdateExpression": "ADD gold :price",
-        "ExpressionAttributeValues": { ":price": { "N": "100" } },
-    });
-    let trade = json!({ "TransactItems": [{ "Update": update }], "ClientRequestToken": "trade" });
-    client.call_operation("TransactWriteItems", &trade).unwrap();
-    assert_eq!(read_gold(&mut client), "100", "known issue 13");
+    let output =
+        sandbox.run_command(&format!("restore --source file://{} --endpoint {}", source.display(), sandbox.get_url(0)));
+    let has_warning = String::from_utf8_lossy(&output.stderr).contains("it has no transaction tokens");
+    assert!(output.status.success() && has_warning, "output={output:?}");
+    let request = json!({ "TableName": "wallets", "Key": { "pk": { "S": "a" } }, "ConsistentRead": true });
+    assert_eq!(cluster.create_client().call_operation("GetItem", &request).unwrap()["Item"]["gold"]["N"], "100");
 }

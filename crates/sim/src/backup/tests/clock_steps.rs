@@ -62,13 +62,7 @@ fn check_step_in_partition(lead_seconds: u64, partition_duration: Duration) {
         check.host.set_clock_errors(STEP_SECONDS as i64, STEP_SECONDS as i64);
         check.simulation.sleep_until(end + Duration::from_secs(30)).await;
         check.wait_until_archived().await?;
-        let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
-        let uncertainties = job.caveats.uncertainties;
-        ensure!(
-            uncertainties.is_empty() == (lead_seconds == 0),
-            "lead_seconds={lead_seconds} partition_duration={partition_duration:?} has uncertainties={uncertainties:?}"
-        );
-        Ok(())
+        check.check_refusal(time, "a group did not answer").await.map(drop)
     });
 }
 

@@ -12,7 +12,13 @@ fn test_backup_starts_on_two_machines_although_the_other_clock_is_unreachable() 
         check.host.are_other_clocks_unreachable.set(true);
         check.sleep_seconds(30).await;
         check.start_backup(LONG_RETENTION_SECONDS).await?;
-        check.wait_until_archived().await.map(drop)
+        let time = check.wait_until_archived().await?.latest_restorable_time.context("no time is restorable")?;
+        check.check_refusal(time, "no other machine answered").await?;
+        // Without a time, the latest point is restored although it is uncertain.
+        check.start_restore(None, "-latest").await?;
+        let warnings = check.wait_for_job().await?.caveats.warnings;
+        ensure!(warnings.iter().any(|text| text.contains("no other machine answered")), "warnings={warnings:?}");
+        Ok(())
     });
 }
 
@@ -44,12 +50,24 @@ fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 161: table=receipts-copy has keys=[1, 2]")]
-fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
+fn test_restore_reports_a_time_that_only_an_unsynchronized_clock_named() {
     run_test(async |check| {
-        check.host.other_clock_count.set(0);
+        for (other_clock_count, is_unsynchronized, expected_count) in [(0, false, 0), (2, true, 0), (0, true, 1)] {
+            check.host.other_clock_count.set(other_clock_count);
+            check.host.is_own_clock_unsynchronized.set(is_unsynchronized);
+            check.sleep_seconds(1).await;
+            let time = check.pass_second().await;
+            check.wait_until_archived().await?;
+            check.start_restore(Some(time), &format!("-{time}")).await?;
+            let warnings = check.wait_for_job().await?.caveats.warnings;
+            ensure!(warnings.len() == expected_count, "other_clock_count={other_clock_count} warnings={warnings:?}");
+        }
+        // The only clock loses 6 s, so this second has a later write.
         let time = check.write_around_suspension().await?;
-        check.check_first_item_or_gap(time).await.context("known issue 161")
+        check.start_restore(Some(time), "-copy").await?;
+        let warnings = check.wait_for_job().await?.caveats.warnings;
+        ensure!(warnings.iter().any(|text| text.contains("no synchronized clock")), "warnings={warnings:?}");
+        Ok(())
     });
 }
 
@@ -99,29 +117,32 @@ fn test_second_after_a_suspension_has_no_later_write_once_the_only_wall_clock_ha
 }
 
 #[test]
-fn test_restore_reports_a_second_on_which_two_machines_disagreed() {
+fn test_restore_refuses_a_second_on_which_two_machines_disagreed() {
     run_test(async |check| {
         check.host.other_clock_count.set(1);
         let time = check.write_around_suspension().await?;
+        check.check_refusal(time + 1, "clocks disagreed").await?;
         for (time, expected_count) in [(time - 1, 0), (time + 1, 1)] {
             let job = check.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
-            let uncertainties = &job.caveats.uncertainties;
-            ensure!(uncertainties.len() == expected_count, "time={time} has uncertainties={uncertainties:?}");
-            ensure!(uncertainties.iter().all(|text| text.contains(&format_unix_time(time + 6))), "job={job:?}");
+            let warnings = &job.caveats.warnings;
+            ensure!(warnings.len() == expected_count, "time={time} has warnings={warnings:?}");
+            ensure!(warnings.iter().all(|text| text.contains(&format_unix_time(time + 6))), "job={job:?}");
         }
         Ok(())
     });
 }
 
 #[test]
-fn test_restore_reports_a_second_that_the_clocks_showed_twice() {
+fn test_restore_refuses_a_second_that_the_clocks_showed_twice() {
     run_test(async |check| {
         let time = check.pass_second().await;
         check.sleep_seconds(10).await;
         check.host.set_clock_errors(-15, -15);
         check.sleep_seconds(30).await;
+        let accepted_times = check.check_refusal(time, "twice").await?;
+        check.check_restored_items(Some(*accepted_times.last().context("no time is suggested")?), &[]).await?;
         let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
-        ensure!(job.caveats.uncertainties.iter().any(|text| text.contains("twice")), "job={job:?}");
+        ensure!(job.caveats.warnings.iter().any(|text| text.contains("twice")), "job={job:?}");
         Ok(())
     });
 }

@@ -223,26 +223,39 @@ fn test_copy_that_takes_over_does_not_publish_its_paused_seconds() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue 66")]
-fn test_block_level_copy_at_the_same_addresses_does_not_continue_the_backup() {
-    run_test(async |check| {
-        let start_copy = || {
-            let world = check.simulation.get_world();
-            world.machines.iter().for_each(|machine| machine.disk.restore_image(&machine.disk.create_image()));
+impl BackupCheck {
+    /// Runs a copy of all disks, whose directories have `directory_id`, in place of the cluster, and then the cluster again.
+    /// The copy cannot reach the destination, so the backup must have only the original's items.
+    pub(super) async fn check_blocked_copy(&self, directory_id: u64) -> Result<()> {
+        self.put_item(1).await?;
+        let (mut images, original_directory_id) = (Vec::new(), self.host.directory_id.get());
+        let start_disks = |images: &[_], directory_id| {
+            let world = self.simulation.get_world();
+            world.machines.iter().zip(images).for_each(|(machine, image)| machine.disk.restore_image(image));
+            self.host.directory_id.set(directory_id);
         };
-        check.restart_cluster(start_copy).await;
-        check.put_item(2).await?;
-        check.sleep_seconds(60).await;
-        let job = check.restore_tables(None, "-copy").await?.context("the latest time is in a gap")?;
-        let key = ItemAddress::new(check.get_table_id(&format!("{TABLE_NAME}-copy")).await?, 2, 0).build_key();
-        let items = check.simulation.read_items([key]).await.context("the read failed")?;
-        ensure!(
-            items == [None] || !job.caveats.warnings.is_empty(),
-            "known issue 66: the copy's item is restored silently"
-        );
-        Ok(())
-    });
+        let start_copy = || {
+            images.extend(self.simulation.get_world().machines.iter().map(|machine| machine.disk.create_image()));
+            start_disks(&images, directory_id);
+            self.intercept_requests(|_, _| Err(BackupError::Permanent("access is denied".into())));
+        };
+        self.restart_cluster(start_copy).await;
+        self.put_item(2).await?;
+        self.sleep_seconds(60).await;
+        let start_original = || {
+            start_disks(&images, original_directory_id);
+            self.end_interception();
+        };
+        self.restart_cluster(start_original).await;
+        self.put_item(3).await?;
+        ensure!(!self.wait_until_archived().await?.is_unconfirmed, "the original has started a new history");
+        self.check_restored_items(None, &[1, 3]).await.map(drop)
+    }
+}
+
+#[test]
+fn test_block_level_copy_without_access_to_the_destination_leaves_the_backup_intact() {
+    run_test(async |check| check.check_blocked_copy(check.host.directory_id.get()).await);
 }
 
 #[test]

@@ -459,7 +459,9 @@ fn test_export_that_continues_on_larger_caches_writes_each_item_once() {
         };
         check.intercept_requests(|_, name| Ok(Duration::from_secs(if name.starts_with("temporary") { 2 } else { 0 })));
         let (table, destination) = (TABLE_NAME.into(), build_location());
-        check.execute_request(Request::Export { source: None, time: None, table, destination }).await?;
+        check
+            .execute_request(Request::Export { source: None, time: None, allow_uncertain: false, table, destination })
+            .await?;
         while list_files().is_empty() {
             check.simulation.sleep_for(POLL_INTERVAL).await;
         }
@@ -482,7 +484,7 @@ fn test_export_to_an_unwritable_destination_starts_no_job() {
             false => Ok(Duration::ZERO),
         });
         let (table, destination) = (TABLE_NAME.into(), build_location());
-        let request = Request::Export { source: None, time: None, table, destination };
+        let request = Request::Export { source: None, time: None, allow_uncertain: false, table, destination };
         let host = check.host.choose_node().context("a node is down")?;
         let result = host.run_in_process(coppicedb_backup::execute_request(&host, request)).await;
         ensure!(matches!(&result, Some(Err(error)) if error.to_string() == "not a directory"), "result={result:?}");
@@ -494,7 +496,9 @@ fn test_export_to_an_unwritable_destination_starts_no_job() {
 fn test_import_verifies_the_checksums_of_its_manifests() {
     run_test(async |check| {
         let (table, destination) = (TABLE_NAME.into(), build_location());
-        check.execute_request(Request::Export { source: None, time: None, table, destination }).await?;
+        check
+            .execute_request(Request::Export { source: None, time: None, allow_uncertain: false, table, destination })
+            .await?;
         let directory = check.wait_for_job().await?.directory.context("the export has no directory")?;
         let key_schema = check.find_table(TABLE_NAME).await?.context("no table")?.key_schema.clone();
         let exported_objects = check.host.archive.objects.borrow().clone();
@@ -708,7 +712,6 @@ fn test_restore_that_loses_its_coordinator_deletes_the_objects_of_both_runs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 303")]
 fn test_interrupted_backup_start_leaves_no_change_log_without_a_backup() {
     run_test(async |check| {
         check.execute_request(Request::BackupStop).await?;
@@ -733,7 +736,7 @@ fn test_interrupted_backup_start_leaves_no_change_log_without_a_backup() {
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.wait_until_archived().await?;
         check.check_restored_items(None, &[1]).await?;
-        ensure!(is_running || !is_logging, "known issue 303: the groups log their changes, and no backup runs");
+        ensure!(is_running || !is_logging, "the groups log their changes, and no backup runs");
         Ok(())
     });
 }

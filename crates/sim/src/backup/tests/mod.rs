@@ -1,6 +1,6 @@
 //! Directed tests of backups and jobs, on three simulated machines without random faults.
 
-mod clock_offsets;
+mod bounds;
 mod clock_steps;
 mod clocks;
 mod confirmations;
@@ -29,7 +29,7 @@ use coppicedb_replica::ReplicaConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
-use super::{BackupCheck, LONG_RETENTION_SECONDS, TABLE_NAME, build_location};
+use super::{BackupCheck, LONG_RETENTION_SECONDS, TABLE_NAME, build_location, build_restore, check_time_bounds};
 use crate::client::WriteOutcome;
 use crate::operator::POLL_INTERVAL;
 use crate::profile::Profile;
@@ -196,9 +196,20 @@ impl BackupCheck {
     }
 
     async fn start_restore(&self, time: Option<u64>, table_suffix: &str) -> Result<()> {
-        self.execute_request(Request::Restore { source: build_location(), time, table_suffix: table_suffix.into() })
-            .await?;
+        self.execute_request(build_restore(time, table_suffix, false)).await?;
         Ok(())
+    }
+
+    /// Checks that a restore of `time` is refused for `reason` and starts no job. Returns the times that the error suggests.
+    async fn check_refusal(&self, time: u64, reason: &str) -> Result<Vec<u64>> {
+        let fetch_job = async || anyhow::Ok(format!("{:?}", self.execute_request(Request::JobStatus).await?));
+        let previous_job = fetch_job().await?;
+        let result = self.start_restore(Some(time), "-refused").await;
+        let error = result.err().with_context(|| format!("time={time} is accepted"))?.to_string();
+        ensure!(error.contains(reason) && error.contains("--allow-uncertain"), "error={error}");
+        ensure!(fetch_job().await? == previous_job, "the refused restore has started a job");
+        let words = error.split_once("nearest accepted").unwrap_or_default().1.split([' ', ';']);
+        Ok(words.filter_map(|word| coppicedb_backup::parse_unix_time(word).ok()).collect())
     }
 
     /// Restores all tables of `time`, and returns the copy of [`TABLE_NAME`] if it has exactly `expected_keys`.

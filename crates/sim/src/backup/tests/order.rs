@@ -92,7 +92,9 @@ fn test_group_without_a_quorum_delays_no_other_write_and_its_seconds_are_reporte
         machines.iter().for_each(|&index| simulation.get_world().start_process(index));
         check.wait_until_archived().await?;
         let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
-        ensure!(job.is_order_unverified, "job={job:?}");
+        ensure!(job.is_order_unverified && job.nearest_ordered_time.is_some(), "job={job:?}");
+        let job = check.restore_tables(job.nearest_ordered_time, "-ordered").await?.context("the time is in a gap")?;
+        ensure!(!job.is_order_unverified, "job={job:?}");
         Ok(())
     });
 }

@@ -143,7 +143,11 @@ fn test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second() {
             let time = check.pass_second().await;
             check.put_item(2).await?;
             ensure!(check.wait_until_archived().await?.gaps.is_empty());
-            check.check_restored_items(Some(time), &[1]).await.map(drop)
+            check.check_restored_items(Some(time), &[1]).await?;
+            // The right clocks gave only whole seconds.
+            let bounds = check.wait_for_job().await?.bounds;
+            ensure!(bounds.excludes_writes_after_ms >= Some((time + 1) * 1_000), "time={time} bounds={bounds:?}");
+            Ok(())
         });
     }
 }
@@ -302,13 +306,23 @@ fn check_long_controller_outage(survivor_rank: usize, outage_seconds: u64, is_su
         let gaps = check.wait_until_archived().await?.gaps;
         let issue = if is_survivor_isolated { "known issue 244: " } else { "" };
         ensure!(gaps.is_empty(), "{issue}survivor_rank={survivor_rank} outage={outage:?} has left gaps={gaps:?}");
-        check.check_restored_items(Some(times[0]), &[0]).await.map(drop)
+        // The time is uncertain only if a data group has lost its quorum with the controller.
+        let is_stopped =
+            |&&id: &&_| simulation.get_world().find_machine(id).is_some_and(|index| machines.contains(&index));
+        let is_uncertain =
+            map.iterate_active_data_groups().any(|group| group.members.iter().filter(is_stopped).count() > 1);
+        if is_uncertain {
+            check.check_refusal(times[0], "a group did not answer").await?;
+        }
+        check.execute_request(build_restore(Some(times[0]), "-copy", is_uncertain)).await?;
+        ensure!(check.wait_for_job().await?.omitted_tables.is_empty());
+        check.check_items(&format!("{TABLE_NAME}-copy"), &[0]).await
     });
 }
 
 #[test]
 fn test_start_of_a_long_controller_outage_is_restorable_after_a_restarted_member_takes_over() {
-    for (survivor_rank, outage_seconds) in [(0, 90), (1, 90), (0, 400), (1, 400), (1, 2_900)] {
+    for (survivor_rank, outage_seconds) in [(0, 90), (1, 90), (2, 90), (0, 400), (1, 400), (1, 2_900)] {
         check_long_controller_outage(survivor_rank, outage_seconds, false);
     }
 }

@@ -8,7 +8,7 @@ impl BackupCheck {
         let mut source = build_location();
         source.url.push('/');
         let source = (case == "trailing slash").then_some(source);
-        self.execute_request(Request::Export { source, time, table, destination }).await?;
+        self.execute_request(Request::Export { source, time, allow_uncertain: false, table, destination }).await?;
         let warnings = self.wait_for_job().await?.caveats.warnings;
         ensure!(warnings.len() == expected_count, "case={case} has warnings={warnings:?}");
         Ok(())

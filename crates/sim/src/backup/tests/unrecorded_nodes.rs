@@ -3,13 +3,19 @@
 use super::*;
 
 impl BackupCheck {
-    /// Stores a state without nodes, as that of commit 40d8802, and calls `change_nodes` during a restart.
-    async fn upgrade_cluster(&self, change_nodes: impl FnOnce()) -> Result<()> {
+    /// Starts an outage of the destination, and stores a state without nodes, as that of commit 40d8802.
+    async fn delete_recorded_nodes(&self) -> Result<()> {
         self.start_outage();
         // Unknown fields are ignored.
         for field_name in ["peer_addresses", "identities"] {
             self.replace_state_text(field_name, "unknown").await?;
         }
+        Ok(())
+    }
+
+    /// Calls `change_nodes` during a restart with a state without nodes.
+    async fn upgrade_cluster(&self, change_nodes: impl FnOnce()) -> Result<()> {
+        self.delete_recorded_nodes().await?;
         self.restart_cluster(change_nodes).await;
         self.end_interception();
         Ok(())
@@ -32,12 +38,10 @@ fn test_upgraded_copy_at_new_addresses_continues_only_after_a_confirmation() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 298")]
-fn test_upgraded_copy_at_the_same_addresses_is_unconfirmed() {
+fn test_upgraded_copy_without_access_to_the_destination_leaves_the_backup_intact() {
     run_test(async |check| {
-        check.upgrade_cluster(|| check.host.directory_id.set(1)).await?;
-        ensure!(check.wait_until_archived().await?.is_unconfirmed, "known issue 298: the copy continues the backup");
-        Ok(())
+        check.delete_recorded_nodes().await?;
+        check.check_blocked_copy(1).await
     });
 }
 

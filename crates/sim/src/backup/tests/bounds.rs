@@ -1,9 +1,11 @@
-//! The seconds of a partition whose sides have different hybrid clocks.
+//! The time bounds of the restore points of a network partition whose sides have different hybrid clocks.
 
 use super::*;
+use crate::workloads::TimedWrite;
 use crate::world::World;
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::ClientRequest;
+use std::cell::RefCell;
 
 const PARTITION_MACHINE_COUNT: usize = 9;
 const PARTITION_DURATION: Duration = Duration::from_secs(25);
@@ -16,6 +18,8 @@ struct Topology {
     controller_machines: Vec<MachineIndex>,
     /// A quorum of the table's group, without a member of the controller.
     data_machines: Vec<MachineIndex>,
+    /// The acknowledged writes to the table.
+    writes: RefCell<Vec<TimedWrite>>,
 }
 
 fn run_partition_test(test: impl AsyncFnOnce(&BackupCheck, Topology) -> Result<()> + 'static) {
@@ -33,7 +37,11 @@ fn run_partition_test(test: impl AsyncFnOnce(&BackupCheck, Topology) -> Result<(
             let mut data_machines = list_machines(map.tables.get(&table_id).context("no table")?.root_group_id);
             data_machines.retain(|machine| !controller_machines.contains(machine));
             if data_machines.len() >= 2 {
-                return test(check, Topology { table_id, controller_machines, data_machines }).await;
+                return test(
+                    check,
+                    Topology { table_id, controller_machines, data_machines, writes: RefCell::default() },
+                )
+                .await;
             }
         }
         anyhow::bail!("no table has a quorum outside the controller's machines")
@@ -59,16 +67,23 @@ impl BackupCheck {
         world.wall_clock_lead = Duration::ZERO;
     }
 
+    async fn put_isolated_item(&self, topology: &Topology, hash_key: u64) {
+        loop {
+            let put = ItemAddress::new(topology.table_id, hash_key, 0).build_put(0, 0, None);
+            let (request, started_at) =
+                (ClientRequest::Write(put, self.simulation.create_call()), self.simulation.get_time());
+            let result =
+                self.simulation.send_request_to(topology.data_machines[0], request, started_at + REQUEST_TIMEOUT).await;
+            if let Ok(WriteOutcome::Applied { timestamp, .. }) = crate::client::convert_result(result) {
+                let ended_at = self.simulation.get_time();
+                return topology.writes.borrow_mut().push(TimedWrite { started_at, ended_at, timestamp });
+            }
+        }
+    }
+
     /// Writes items 1 and 2 through a data machine, and returns a second between them.
     async fn write_around_second(&self, topology: &Topology) -> u64 {
-        let put_item = async |hash_key| loop {
-            let put = ItemAddress::new(topology.table_id, hash_key, 0).build_put(0, 0, None);
-            let request = ClientRequest::Write(put, self.simulation.create_call());
-            let deadline = self.simulation.get_time() + REQUEST_TIMEOUT;
-            if let Some(Ok(_)) = self.simulation.send_request_to(topology.data_machines[0], request, deadline).await {
-                break;
-            }
-        };
+        let put_item = |hash_key| self.put_isolated_item(topology, hash_key);
         self.sleep_seconds(8).await;
         put_item(1).await;
         // An election can advance the hybrid clocks of its side by up to a second.
@@ -79,22 +94,28 @@ impl BackupCheck {
         time
     }
 
-    /// Checks that `time` is either disputed or restored with only item 1, as `is_dispute_expected` says.
-    async fn check_partitioned_second(&self, topology: &Topology, time: u64, is_dispute_expected: bool) -> Result<()> {
+    /// Restores `time`, checks its bounds against the writes, and returns its warnings.
+    async fn check_bounds(&self, topology: &Topology, time: u64) -> Result<Vec<String>> {
+        let job = self.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
+        check_time_bounds(&topology.writes.borrow(), job.timestamp.context("the job has no timestamp")?, job.bounds)?;
+        Ok(job.caveats.warnings)
+    }
+
+    /// Checks that `time` is refused, and that its bounds hold. Without `has_clock_difference`, it must have only item 1.
+    async fn check_partitioned_second(&self, topology: &Topology, time: u64, has_clock_difference: bool) -> Result<()> {
         self.wait_until_archived().await?;
-        let job = self.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
-        let uncertainties = job.caveats.uncertainties;
-        if uncertainties.is_empty() {
+        self.check_refusal(time, "a group did not answer").await?;
+        ensure!(!self.check_bounds(topology, time).await?.is_empty(), "time={time} has no warning");
+        if !has_clock_difference {
             let map = self.simulation.get_map().context("a node is down")?;
-            self.check_items(&format!("{}-copy", map.tables[&topology.table_id].name), &[1]).await?;
+            self.check_items(&format!("{}-{time}", map.tables[&topology.table_id].name), &[1]).await?;
         }
-        ensure!(uncertainties.is_empty() != is_dispute_expected, "time={time} has uncertainties={uncertainties:?}");
         Ok(())
     }
 }
 
 #[test]
-fn test_second_of_a_partition_is_disputed_only_if_a_group_was_ahead() {
+fn test_second_of_a_partition_is_bounded_if_a_group_was_ahead() {
     for lead_seconds in [0, 30] {
         run_partition_test(async move |check, topology| {
             check.isolate_machines(&topology.data_machines);
@@ -107,7 +128,7 @@ fn test_second_of_a_partition_is_disputed_only_if_a_group_was_ahead() {
 }
 
 #[test]
-fn test_second_of_a_partition_is_disputed_only_if_its_standby_was_ahead() {
+fn test_second_of_a_partition_is_bounded_if_its_standby_was_ahead() {
     for lead_seconds in [0, 30] {
         run_partition_test(async move |check, topology| {
             let (stopped_machines, standby) = (&topology.controller_machines[..2], topology.controller_machines[2]);
@@ -131,7 +152,7 @@ fn test_second_of_a_partition_is_disputed_only_if_its_standby_was_ahead() {
 }
 
 #[test]
-fn test_elections_with_right_clocks_dispute_no_second_of_a_partition() {
+fn test_elections_with_right_clocks_shift_no_second_of_a_partition() {
     const ELECTION_COUNT: u64 = 12;
     run_partition_test(async |check, topology| {
         let simulation = &check.simulation;
@@ -187,24 +208,22 @@ fn check_suspension_in_partition(is_restarted: bool) {
             topology.data_machines.iter().for_each(|&index| check.restart_with_clock_lead(index, 0));
         }
         check.simulation.sleep_for(PARTITION_DURATION).await;
-        let result = check.check_partitioned_second(&topology, time, true).await;
-        if is_restarted { result.context("known issue 246") } else { result }
+        check.check_partitioned_second(&topology, time, true).await
     });
 }
 
 #[test]
-fn test_second_of_a_partition_is_disputed_if_a_group_was_suspended() {
+fn test_second_of_a_partition_is_bounded_if_a_group_was_suspended() {
     check_suspension_in_partition(false);
 }
 
 #[test]
-#[should_panic(expected = "known issue 246: table=partitioned")]
-fn test_second_of_a_partition_is_disputed_if_a_suspended_group_has_restarted() {
+fn test_second_of_a_partition_is_bounded_if_a_suspended_group_has_restarted() {
     check_suspension_in_partition(true);
 }
 
 #[test]
-fn test_second_of_a_partition_is_disputed_if_a_group_was_a_few_seconds_ahead() {
+fn test_second_of_a_partition_is_bounded_if_a_group_was_a_few_seconds_ahead() {
     for lead_seconds in [4, 2] {
         run_partition_test(async move |check, topology| {
             check.isolate_machines(&topology.data_machines);
@@ -230,4 +249,50 @@ fn test_step_of_the_wall_clocks_at_the_end_of_a_partition_does_not_hide_a_fast_g
             check.check_partitioned_second(&topology, time, true).await
         });
     }
+}
+
+#[test]
+fn test_bounds_hold_for_each_second_of_a_short_partition_with_a_fast_or_a_suspended_group() {
+    for (lead_seconds, suspension_ms) in [(3, 0), (0, 900), (0, 3_000)] {
+        run_partition_test(async move |check, topology| {
+            let first_time = check.pass_second().await;
+            let end = check.isolate_with_fast_clock(&topology.data_machines, lead_seconds, Duration::from_secs(7));
+            check.simulation.sleep_for(Duration::from_millis(100)).await;
+            let now = check.simulation.get_time();
+            for &index in &topology.data_machines {
+                let mut world = check.simulation.get_world();
+                let process = world.machines[index].process.as_mut().context("a node is down")?;
+                process.pause_until(now, now + Duration::from_millis(suspension_ms), true);
+            }
+            while check.simulation.get_time() < end + Duration::from_secs(3) {
+                check.put_isolated_item(&topology, 1).await;
+                check.simulation.sleep_for(Duration::from_millis(20)).await;
+            }
+            check.wait_until_archived().await?;
+            for time in first_time..first_time + 10 {
+                let warnings = check.check_bounds(&topology, time).await?;
+                ensure!(warnings.is_empty(), "time={time} has warnings={warnings:?}");
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn test_refusal_names_the_nearest_accepted_times() {
+    run_partition_test(async |check, topology| {
+        check.isolate_machines(&topology.data_machines);
+        let time = check.write_around_second(&topology).await;
+        check.simulation.sleep_for(PARTITION_DURATION).await;
+        check.wait_until_archived().await?;
+        let times = check.check_refusal(time, "a group did not answer").await?;
+        ensure!(times.len() == 2 && (times[0]..times[1]).contains(&time), "time={time} times={times:?}");
+        for refused_time in times[0] + 1..times[1] {
+            ensure!(check.check_refusal(refused_time, "a group did not answer").await? == times);
+        }
+        for accepted_time in times {
+            check.check_restored_items(Some(accepted_time), &[]).await?;
+        }
+        Ok(())
+    });
 }
