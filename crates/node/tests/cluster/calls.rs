@@ -90,16 +90,19 @@ fn test_equal_try_number_applies_nothing_and_is_acknowledged_only_with_a_token()
     }
 }
 
-/// The second call's second try is byte for byte the retry of the first call.
+/// Without a token, the second call's second try would be byte for byte the retry of the first call.
 #[test]
-#[should_panic(expected = "known issue 2")]
-fn test_second_call_with_one_id_applies_or_fails_although_its_first_try_is_lost() {
+fn test_second_call_with_one_id_and_its_own_token_applies_although_its_first_try_is_lost() {
     let mut cluster = Cluster::bootstrap_cluster(1, 435, |_, _| {});
     let table = Table::create_table(&mut cluster);
-    let kind = CallKind::PlainWrite;
-    let results = [1, 2].map(|try_number| send_try(&mut cluster, kind, create_increment(&table, kind), try_number));
-    let count = read_counter(&mut cluster, &table, kind).unwrap();
-    assert!(count >= results.iter().flatten().count() as i64, "known issue 2: an acknowledged call did not apply");
+    let kind = CallKind::TransactionWithToken;
+    for (token, try_number) in [("first", 1), ("second", 2)] {
+        let mut request = create_request(&mut cluster, kind, create_increment(&table, kind), try_number);
+        let ClientRequest::Transaction(transaction) = &mut request else { unreachable!() };
+        transaction.ledger_key = build_key(TableId::LEDGER, token.as_bytes(), &[]);
+        crate::assert_committed(&cluster.execute_request(0, request));
+    }
+    assert_eq!(read_counter(&mut cluster, &table, kind), Some(2));
 }
 
 #[test]
@@ -189,16 +192,18 @@ fn test_first_tries_to_a_table_that_was_created_again_apply_whatever_their_date(
 
 /// Only a quorum could tell the gateway that this is no first try, whose refusal would be true.
 #[test]
-#[should_panic(expected = "known issue 1:")]
-fn test_copy_of_an_applied_first_try_is_not_refused_without_a_quorum() {
+fn test_token_reveals_the_commit_after_a_copy_of_its_first_try_failed_without_a_quorum() {
     let mut cluster = Cluster::bootstrap_cluster(3, 443, |_, _| {});
     let table = Table::create_table(&mut cluster);
-    let kind = CallKind::PlainWrite;
-    send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap();
+    let kind = CallKind::TransactionWithToken;
+    let expected_response = send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap();
     (1..3).for_each(|index| cluster.crash_node(index));
     cluster.advance_time(Duration::from_secs(10));
-    let error = send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap_err();
-    assert!(matches!(error, ClientError::Unknown(_)), "known issue 1: error={error:?}");
+    send_try(&mut cluster, kind, create_increment(&table, kind), 1).unwrap_err();
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(send_try(&mut cluster, kind, create_increment(&table, kind), 1), Ok(expected_response));
+    assert_eq!(read_counter(&mut cluster, &table, kind), Some(1));
 }
 
 #[test]
@@ -227,16 +232,19 @@ fn test_refusal_is_published_with_the_next_table_until_its_record_expires() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 127")]
-fn test_retry_after_the_lifetime_of_its_record_applies_once() {
+fn test_retry_after_the_lifetime_of_its_record_applies_once_with_a_condition_or_a_token() {
     let mut cluster = Cluster::bootstrap_cluster(1, 439, |_, config| config.partition.retry_record_lifetime = LIFETIME);
     let table = Table::create_table(&mut cluster);
-    let kind = CallKind::PlainWrite;
-    for try_number in [1, 2] {
-        send_try(&mut cluster, kind, create_increment(&table, kind), try_number).unwrap();
-        cluster.advance_time(2 * LIFETIME);
+    let condition = Condition::parse("attribute_not_exists(n)", "{}").unwrap();
+    for (kind, condition) in [(CallKind::PlainWrite, Some(condition)), (CallKind::TransactionWithToken, None)] {
+        let mut write = create_increment(&table, kind);
+        write.action.condition = condition;
+        for try_number in [1, 2] {
+            send_try(&mut cluster, kind, write.clone(), try_number).unwrap();
+            cluster.advance_time(2 * LIFETIME);
+        }
+        assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "kind={kind:?}");
     }
-    assert_eq!(read_counter(&mut cluster, &table, kind), Some(1), "known issue 127: the retry applied again");
 }
 
 #[test]

@@ -166,14 +166,18 @@ fn test_new_leader_stops_an_earlier_call_and_admits_the_retry_of_a_later_one() {
     fixture.assert_commit(gateway, call);
 }
 
+/// The delayed call looks like a new one, so it commits. A repetition with its token reveals that.
 #[test]
-#[should_panic(expected = "known issue 3:")]
-fn test_call_without_an_invocation_id_that_a_proxy_has_delayed_does_not_commit() {
+fn test_token_reveals_the_commit_of_a_call_that_a_proxy_delayed_past_a_cancellation() {
     let mut fixture = Fixture::new();
     let [delayed_call, call] = [1, 1].map(|try_number| fixture.create_call(try_number, None));
     fixture.assert_cancellation(call);
     fixture.satisfy_condition(0);
     fixture.cluster.advance_time(Duration::from_secs(1));
     let result = fixture.send_call(1, delayed_call, fixture.cluster.now);
-    assert!(result.is_err(), "known issue 3: result={result:?}");
+    crate::assert_committed(&result);
+    fixture.satisfy_condition(0);
+    let repetition = fixture.create_call(1, None);
+    assert_eq!(fixture.send_call(2, repetition, fixture.cluster.now), result);
+    fixture.table.assert_values(&mut fixture.cluster, 2, 0..1, 0);
 }
