@@ -17,3 +17,7 @@ stopped for that long. Two clocks of three that start ahead can delete an item u
 **Cost.** After a correct step forward, or a suspended machine, items expire late by that much for up to a day, or until a restart. A clock that is more than 10 minutes behind delays expiry.
 
 **Tests.** `controller/tests/cluster/clocks.rs`, whose `test_only_clock_is_not_believed_if_it_was_ahead_from_the_start` is expected to fail, and `test_step_forward_is_believed_only_after_it_has_lasted_for_a_day`.
+
+## Clocks that were wrong from the start
+
+[Entry 731](../decisions/731-synchronized-clocks.md) closes that case, unless the time service itself is wrong, and replaces the expected failure.

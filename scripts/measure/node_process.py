@@ -82,7 +82,8 @@ class Node:
 
     def start_process(self, environment: Mapping[str, str] | None = None) -> None:
         """Starts the node, with the variables of `environment` in addition to those of this process."""
-        variables = {**os.environ, **(environment or {})}
+        # Test machines often run no time service. Unlike a flag, the variable also suits older binaries.
+        variables = {"COPPICE_TRUST_CLOCK": "true", **os.environ, **(environment or {})}
         with self.log_file.open("ab") as log:
             self.process = subprocess.Popen(self.command, stdout=log, stderr=log, env=variables)
         self.is_started = True

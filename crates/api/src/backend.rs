@@ -65,7 +65,8 @@ pub trait Backend: 'static {
         std::future::ready(None)
     }
 
-    /// Returns a Unix time that has passed even if one machine's wall clock is wrong, or `None` if none is known.
+    /// Returns a Unix time that has passed even if one machine's wall clock is wrong. Returns `None` if too few
+    /// synchronized clocks answer.
     fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
 
     /// Returns the state of the cluster's backup for `table`, or `None` if it is unavailable.

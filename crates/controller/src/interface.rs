@@ -19,6 +19,8 @@ pub struct AgentConfig {
     pub cluster_settings: ClusterSettings,
     /// Reads the wall clock, which only time to live depends on.
     pub read_unix_seconds: fn() -> u64,
+    /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
+    pub read_clock_error: fn() -> Option<std::time::Duration>,
 }
 
 /// A group that a node leads.

@@ -195,9 +195,7 @@ pub(crate) enum Answer {
     Removed,
     Clock {
         machine: String,
-        /// Without a recent step forward.
-        unix_seconds: u64,
-        unfiltered_seconds: u64,
+        reading: crate::agent::ClockReading,
     },
 }
 
@@ -208,4 +206,5 @@ pub(crate) struct NodeDescription {
     pub groups: Vec<LedGroup>,
     pub replicas: Vec<HostedReplica>,
     pub degradation: Option<Degradation>,
+    pub is_clock_unsynchronized: bool,
 }

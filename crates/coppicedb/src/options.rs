@@ -106,6 +106,10 @@ pub struct SharedOptions {
     /// and `cluster` then writes its own
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
+    /// Let time to live count this machine's wall clock although the kernel does not show it as synchronized. Use it only if
+    /// the clock is kept right in another way, because a clock that is ahead deletes live items
+    #[arg(long, env = "COPPICE_TRUST_CLOCK", value_parser = BoolishValueParser::new())]
+    pub trust_clock: bool,
     /// Bypass the page cache, so that --memory is all the memory that a node uses. It saves CPU, but free memory no
     /// longer serves reads, so use it when the data far exceeds the machine's memory, and give most of that to
     /// --memory; see journal/decisions/270-direct-io.md
@@ -171,6 +175,9 @@ impl SharedOptions {
             if let Some(path) = path {
                 arguments.extend([flag.into(), format_absolute_path(path)?]);
             }
+        }
+        if self.trust_clock {
+            arguments.push("--trust-clock".into());
         }
         if self.direct_io {
             arguments.push("--direct-io".into());

@@ -47,6 +47,8 @@ pub struct NodeConfig {
     pub batching: BatchingConfig,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,
+    /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
+    pub read_clock_error: fn() -> Option<Duration>,
 }
 
 impl NodeConfig {
@@ -67,6 +69,7 @@ impl NodeConfig {
             router: RouterConfig::default(),
             batching: BatchingConfig::default(),
             read_unix_seconds: || 0,
+            read_clock_error: || Some(Duration::ZERO),
             peer_address,
         }
     }
@@ -137,4 +140,6 @@ pub struct NodeMetrics {
     pub degradation: Option<Degradation>,
     /// The times that it became so.
     pub degradation_count: u64,
+    /// Time to live does not count the node's wall clock.
+    pub is_clock_unsynchronized: bool,
 }

@@ -113,6 +113,7 @@ impl Node {
             join_addresses: config.join_addresses,
             cluster_settings: config.settings,
             read_unix_seconds: config.read_unix_seconds,
+            read_clock_error: config.read_clock_error,
         };
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
         let mut node = Self {
@@ -329,6 +330,7 @@ impl Node {
             led_group_count: self.groups.get_group_count(),
             degradation: self.slowness.get_degradation(),
             degradation_count: self.slowness.get_degradation_count(),
+            is_clock_unsynchronized: self.agent.is_clock_unsynchronized(),
             unavailable_group_count: self.stalls.count_stalled_groups(),
         }
     }

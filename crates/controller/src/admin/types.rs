@@ -201,6 +201,9 @@ pub struct NodeStatus {
     /// Set while the node is far slower than its peers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub degradation: Option<Degradation>,
+    /// No time service has synchronized its wall clock, so time to live does not count that clock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_clock_unsynchronized: bool,
     /// The data groups that it leads.
     pub leader_count: u32,
     /// The groups in which it is a voter, the controller included. It is 0 when a drain has finished.
@@ -468,4 +471,10 @@ pub struct AgreedTime {
     /// What the other machines' wall clocks show, steps included. It is for the node's own use.
     #[serde(skip)]
     pub other_readings: Vec<u64>,
+    /// Like `unix_seconds`, from synchronized clocks only. Nothing expires while it is `None`.
+    #[serde(skip)]
+    pub expiry_unix_seconds: Option<u64>,
+    /// A time service has synchronized this machine's wall clock, or the operator trusts that clock.
+    #[serde(skip)]
+    pub is_own_clock_synchronized: bool,
 }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: the result is no later than the readings of two machines, unless the cluster has only one. The nodes of a
 //! machine share its clock, so they count once. Gateway-only nodes expire nothing, and their clocks are not read.
+//! Only a synchronized clock counts towards those two, less its maximum error.
 //! A clock that has stepped forward is read as if it had not, until the step has lasted for a day.
 
 use super::Agent;
@@ -9,6 +10,7 @@ use super::tasks::Target;
 use crate::messages::{Answer, Query};
 use crate::{AdminError, AgreedTime};
 use coppicedb_protocol::{MonotonicTime, NodeState};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -75,17 +77,50 @@ impl StepFilter {
     }
 }
 
-/// Filtered and unfiltered Unix seconds by machine.
-pub(super) type ClockReadings = BTreeMap<String, (u64, u64)>;
+/// What one machine's wall clock shows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ClockReading {
+    /// Without a recent step forward.
+    unix_seconds: u64,
+    unfiltered_seconds: u64,
+    /// `None` if the clock is not synchronized.
+    max_error: Option<Duration>,
+}
+
+impl ClockReading {
+    /// Returns a Unix time that has passed according to the machine's time service.
+    fn compute_confirmed_seconds(&self) -> Option<u64> {
+        Some(self.unix_seconds.saturating_sub(self.max_error?.as_secs_f64().ceil() as u64))
+    }
+}
+
+/// By machine.
+pub(super) type ClockReadings = BTreeMap<String, ClockReading>;
+
+/// Returns the latest time that `min_count` of `times` have reached.
+fn find_reached_time(mut times: Vec<u64>, min_count: usize) -> Option<u64> {
+    times.sort_unstable();
+    times.iter().nth_back(min_count - 1).map(|&time| time.min(times[0] + MAX_LEAD_SECONDS))
+}
 
 impl Agent {
-    fn read_filtered_seconds(&mut self, now: MonotonicTime) -> u64 {
-        self.step_filter.filter_reading((self.config.read_unix_seconds)(), now)
+    /// Returns whether time to live would read this node's wall clock, but does not count it.
+    pub fn is_clock_unsynchronized(&self) -> bool {
+        !self.config.node.is_gateway_only && (self.config.read_clock_error)().is_none()
+    }
+
+    fn take_clock_reading(&mut self, now: MonotonicTime) -> ClockReading {
+        // In the other order, a first synchronization in between would vouch for a wrong time.
+        let (max_error, unfiltered_seconds) = ((self.config.read_clock_error)(), (self.config.read_unix_seconds)());
+        ClockReading {
+            unix_seconds: self.step_filter.filter_reading(unfiltered_seconds, now),
+            unfiltered_seconds,
+            max_error,
+        }
     }
 
     pub(super) fn read_clock(&mut self, now: MonotonicTime) -> Answer {
-        let (machine, unfiltered_seconds) = (self.config.node.machine.clone(), (self.config.read_unix_seconds)());
-        Answer::Clock { machine, unix_seconds: self.read_filtered_seconds(now), unfiltered_seconds }
+        Answer::Clock { machine: self.config.node.machine.clone(), reading: self.take_clock_reading(now) }
     }
 
     /// Prefers this node's successors, to which its pings keep connections open.
@@ -102,20 +137,25 @@ impl Agent {
         now: MonotonicTime,
         mut readings: ClockReadings,
     ) -> Result<AgreedTime, AdminError> {
-        let own_seconds = self.read_filtered_seconds(now);
+        let own_reading = self.take_clock_reading(now);
         let own_machine = &self.config.node.machine;
         readings.remove(own_machine);
-        let (mut times, other_readings): (Vec<u64>, _) = readings.into_values().unzip();
-        times.push(own_seconds);
+        let other_readings = readings.values().map(|reading| reading.unfiltered_seconds).collect();
+        readings.insert(own_machine.clone(), own_reading);
         let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
         let has_other_machine = nodes.any(|node| node.state != NodeState::Removed && node.machine != *own_machine);
-        times.sort_unstable();
-        match times.iter().nth_back(usize::from(has_other_machine)) {
-            Some(&unix_seconds) => {
-                Ok(AgreedTime { unix_seconds: unix_seconds.min(times[0] + MAX_LEAD_SECONDS), other_readings })
-            }
-            None => Err(AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock"))),
-        }
+        let min_count = 1 + usize::from(has_other_machine);
+        let unix_seconds =
+            find_reached_time(readings.values().map(|reading| reading.unix_seconds).collect(), min_count).ok_or_else(
+                || AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock")),
+            )?;
+        let confirmed_times = readings.values().filter_map(ClockReading::compute_confirmed_seconds).collect();
+        Ok(AgreedTime {
+            unix_seconds,
+            expiry_unix_seconds: find_reached_time(confirmed_times, min_count).map(|time| time.min(unix_seconds)),
+            other_readings,
+            is_own_clock_synchronized: own_reading.max_error.is_some(),
+        })
     }
 }
 

@@ -16,6 +16,8 @@ mod split_brain;
 mod stale_restore_guard;
 mod tasks;
 
+pub(crate) use clocks::ClockReading;
+
 use crate::messages::{Answer, ControllerResponse, Envelope, NodeDescription, PeerMessage, Query};
 use crate::{AgentConfig, AgentOutput, LocalNode};
 use coppicedb_protocol::{
@@ -266,6 +268,7 @@ impl Agent {
     fn describe_node(&self, node: &dyn LocalNode) -> Answer {
         Answer::Description(NodeDescription {
             node_id: self.config.node.id,
+            is_clock_unsynchronized: self.is_clock_unsynchronized(),
             disk: node.get_disk_space(),
             groups: node.list_led_groups(),
             replicas: node.list_replicas(),

@@ -94,12 +94,8 @@ impl Operation {
             (Self::Remove { unconfirmed_addresses, .. }, Target::Node(address, _), Reply::Node(Answer::Removed)) => {
                 unconfirmed_addresses.retain(|other| other != address);
             }
-            (
-                Self::ReadClocks(readings),
-                _,
-                Reply::Node(Answer::Clock { machine, unix_seconds, unfiltered_seconds }),
-            ) => {
-                readings.insert(machine, (unix_seconds, unfiltered_seconds));
+            (Self::ReadClocks(readings), _, Reply::Node(Answer::Clock { machine, reading })) => {
+                readings.insert(machine, reading);
             }
             _ => {}
         }

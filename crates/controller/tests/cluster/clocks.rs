@@ -1,7 +1,7 @@
 //! The time by which items expire, while most clocks are wrong.
 
 use crate::*;
-use std::cell::Cell;
+use std::{cell::Cell, time::Duration};
 
 const DAY_SECONDS: u64 = 86_400;
 /// What the harness's clocks read.
@@ -9,6 +9,7 @@ const TRUE_SECONDS: u64 = 1_000;
 
 thread_local! {
     static WRONG_SECONDS: Cell<u64> = const { Cell::new(TRUE_SECONDS) };
+    static WRONG_CLOCK_ERROR: Cell<Option<Duration>> = const { Cell::new(Some(Duration::ZERO)) };
 }
 
 /// Starts a cluster whose first `wrong_count` clocks read `WRONG_SECONDS`.
@@ -17,16 +18,21 @@ fn start_cluster(node_count: usize, wrong_count: usize) -> Cluster {
     for index in 0..wrong_count {
         cluster.stop_node(index);
         cluster.nodes[index].config.read_unix_seconds = || WRONG_SECONDS.get();
+        cluster.nodes[index].config.read_clock_error = || WRONG_CLOCK_ERROR.get();
         cluster.start_node(index);
     }
     cluster.run_admin(0, AdminRequest::Init).unwrap();
     cluster
 }
 
-/// Returns how far the agreed time is ahead of `TRUE_SECONDS`.
+/// Returns how far the time of expiry is ahead of `TRUE_SECONDS`.
 fn read_lead_seconds(cluster: &mut Cluster) -> u64 {
-    match cluster.run_admin(0, AdminRequest::Time) {
-        Ok(AdminResponse::Time(time)) => time.unix_seconds - TRUE_SECONDS,
+    read_expiry_time(cluster, 0).unwrap() - TRUE_SECONDS
+}
+
+fn read_expiry_time(cluster: &mut Cluster, node_index: usize) -> Option<u64> {
+    match cluster.run_admin(node_index, AdminRequest::Time) {
+        Ok(AdminResponse::Time(time)) => time.expiry_unix_seconds,
         result => panic!("result={result:?}"),
     }
 }
@@ -49,10 +55,36 @@ fn test_one_right_clock_bounds_two_that_were_ahead_from_the_start() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 14")]
-fn test_only_clock_is_not_believed_if_it_was_ahead_from_the_start() {
+fn test_unsynchronized_clocks_are_not_believed_although_they_agree() {
     WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
-    assert!(read_lead_seconds(&mut start_cluster(1, 1)) < 60, "known issue 14: live items would be deleted");
+    WRONG_CLOCK_ERROR.set(None);
+    for (node_count, wrong_count, expected_time) in
+        [(1, 1, None), (2, 1, None), (3, 3, None), (3, 2, None), (3, 1, Some(TRUE_SECONDS))]
+    {
+        let mut cluster = start_cluster(node_count, wrong_count);
+        for index in 0..node_count {
+            let time = read_expiry_time(&mut cluster, index);
+            assert_eq!(time, expected_time, "node_count={node_count}, wrong_count={wrong_count}, index={index}");
+        }
+        let Ok(AdminResponse::Status(status)) = cluster.run_admin(0, AdminRequest::Status) else { panic!("no status") };
+        assert_eq!(status.nodes.iter().filter(|node| node.is_clock_unsynchronized).count(), wrong_count);
+    }
+}
+
+#[test]
+fn test_expiry_resumes_after_a_synchronization_and_excludes_the_maximum_error() {
+    WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
+    WRONG_CLOCK_ERROR.set(None);
+    let mut cluster = start_cluster(1, 1);
+    WRONG_SECONDS.set(TRUE_SECONDS);
+    WRONG_CLOCK_ERROR.set(Some(Duration::from_millis(2_500)));
+    assert_eq!(read_expiry_time(&mut cluster, 0), Some(TRUE_SECONDS - 3));
+}
+
+#[test]
+fn test_machines_with_other_time_sources_outvote_a_wrong_time_service() {
+    WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
+    assert_eq!(read_lead_seconds(&mut start_cluster(3, 1)), 0);
 }
 
 #[test]

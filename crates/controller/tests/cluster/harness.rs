@@ -206,6 +206,7 @@ impl Cluster {
             join_addresses: vec![format_address(0)],
             cluster_settings: Default::default(),
             read_unix_seconds: || 1_000,
+            read_clock_error: || Some(Duration::ZERO),
         };
         self.nodes.push(Node { config, agent: None, stored: None, unsynced: None });
         self.wipe_node(index);

@@ -143,6 +143,14 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += "\n";
     text += &format_unhealthy_groups(status);
     text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
+    let unsynchronized_ids: Vec<_> =
+        status.nodes.iter().filter(|node| node.is_clock_unsynchronized).map(|node| node.id).collect();
+    if !unsynchronized_ids.is_empty() {
+        text += &format!(
+            "The wall clock of node {} is not synchronized, so time to live can be paused. Run a time service, or see --trust-clock.\n",
+            join_values(&unsynchronized_ids)
+        );
+    }
     let refusing = if status.is_superseded { "this" } else { "that" };
     for address in &status.conflicting_clusters {
         text += &format!(

@@ -166,7 +166,7 @@ impl Backend for NodeBackend {
 
     async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
         match self.shared.call_admin(AdminRequest::Time).await {
-            Some(Ok(AdminResponse::Time(time))) => Some(time.unix_seconds),
+            Some(Ok(AdminResponse::Time(time))) => time.expiry_unix_seconds,
             _ => None,
         }
     }

@@ -15,7 +15,8 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::Duration};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 11] = [
+const MAXIMUM_SUFFIXES: [&str; 12] = [
+    "clock_unsynchronized",
     "_stall_milliseconds_total",
     "cpu_queue_milliseconds_total",
     "cpu_steal_milliseconds_total",
@@ -201,6 +202,11 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     writer.write_values(&[
         ("led_groups", metrics.led_group_count as u64, "Groups that this node leads."),
         ("degraded", metrics.degradation.is_some().into(), "1 while this node is far slower than its peers."),
+        (
+            "clock_unsynchronized",
+            metrics.is_clock_unsynchronized.into(),
+            "1 while time to live does not count this node's wall clock.",
+        ),
         ("degradations_total", metrics.degradation_count, "Times that this node became degraded."),
         ("unavailable_groups", metrics.unavailable_group_count as u64, "Hosted groups without a quorum for 10 s."),
         (

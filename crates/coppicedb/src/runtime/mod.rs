@@ -33,6 +33,7 @@ mod storage_threads;
 mod tls_records;
 mod unauthenticated;
 mod waits;
+mod wall_clock;
 
 pub use previous_address::read_bound_address;
 
@@ -171,6 +172,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             memory_bytes = budget_bytes,
             "node started"
         );
+        if !options.gateway_only && !wall_clock::is_clock_trusted(options) {
+            tokio::spawn(wall_clock::log_synchronization_changes());
+        }
         if !first_shard.is_in_cluster {
             tracing::info!(
                 "waiting to join a cluster; for a new one, run `coppice init --endpoint {}`",
@@ -259,6 +263,9 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.zone = options.zone.clone();
     config.is_gateway_only = options.gateway_only;
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    if !wall_clock::is_clock_trusted(options) {
+        config.read_clock_error = wall_clock::read_clock_error;
+    }
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
     config.settings = options.shared.build_cluster_settings();

@@ -27,3 +27,4 @@ mod shards;
 mod slow_node;
 mod stored_data;
 mod switches;
+mod wall_clock;
