@@ -12,3 +12,5 @@
 Ending the token in the second case duplicates a trade, and so does it in the first if a client repeats its trade until the cluster is back. The token therefore stays.
 
 **Tests,** in `crates/partition/tests/partition/transactions.rs`: `test_token_expires_although_its_group_changes_its_leader_often`, and the expected failure `test_token_expires_while_its_group_has_no_leader`.
+
+P9 now states the open case as a [limit](../decisions/732-limits-of-calls-and-tokens.md), and a test of that promise replaces the expected failure.

@@ -78,7 +78,7 @@ impl<'a> Preparer<'a> {
         }
         let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
         if let Some(vote) =
-            self.group.records.check_ledger_write(context.store, elapsed_ms, prepare, &self.group.intents.locks)
+            self.group.records.check_ledger_write(context, &mut self.group.state, prepare, &self.group.intents.locks)
         {
             self.group.log_token_renewal(context, prepare, &vote);
             return Ok((GroupResponse::Vote(vote), get_durable_barrier(context)));

@@ -4,6 +4,7 @@
 //! and never by a delete each. The leader finds them through a [`RecordIndex`].
 //!
 //! Invariant: a record is found until it is dropped, and the caller raises the attempt floor above every dropped one.
+//! Only a client's token ends earlier, at its own expiry time, and the floor is then raised in the same way.
 
 mod archived_tokens;
 mod filter;

@@ -4,10 +4,11 @@
 use super::record::{RecordId, Retained};
 use super::{RecordWriter, RetainedRecords, RetentionLog};
 use crate::intents::ItemLocks;
+use crate::state::GroupState;
 use coppicedb_model::{Key, KeyPosition};
 use coppicedb_protocol::{
-    AttemptId, CallIdentity, CallRecord, CallRecords, FENCING_TRY_NUMBER, GroupStore, LedgerWrite, Prepare, Timestamp,
-    TryHistory, TryStatus, UNIQUE_ID_NONCE, UNKNOWN_TRY_NUMBER, Vote,
+    AttemptId, CallIdentity, CallRecord, CallRecords, FENCING_TRY_NUMBER, GroupStore, LeaderContext, LedgerWrite,
+    Prepare, Timestamp, TryHistory, TryStatus, UNIQUE_ID_NONCE, UNKNOWN_TRY_NUMBER, Vote,
 };
 use std::time::Duration;
 
@@ -68,20 +69,40 @@ impl RetentionLog {
 }
 
 impl RetainedRecords {
+    /// Returns the token of `ledger_key`, unless it is a client's and has expired. The log can keep a token that a
+    /// migration or a restore has brought for a further lifetime, because it drops records only in the order of their arrival.
+    fn find_live_token(
+        &self,
+        context: &mut LeaderContext<'_>,
+        state: &mut GroupState,
+        call: CallIdentity,
+        ledger_key: &Key,
+    ) -> Option<Retained> {
+        let (header, content) = self.tokens.read_record(context.store, RecordId::from_ledger_key(ledger_key))?;
+        if header.expiry_ms >= state.get_elapsed_ms(context.now) || *ledger_key == call.build_ledger_key() {
+            return Some(content.get_content().clone());
+        }
+        // A reuse hides this record, and its attempt must then not count as aborted. The call also logs the
+        // elapsed time, so no later leader revives the token.
+        state.raise_attempt_floor(context, content.get_floor());
+        None
+    }
+
     /// Returns the vote of a ledger write whose key can belong to another call or is committed, or whose try is fenced.
     pub(crate) fn check_ledger_write(
         &mut self,
-        store: &mut dyn GroupStore,
-        elapsed_ms: u64,
+        context: &mut LeaderContext<'_>,
+        state: &mut GroupState,
         prepare: &mut Prepare,
         locks: &ItemLocks,
     ) -> Option<Vote> {
         let &mut LedgerWrite { call, digest: expected_digest, ref mut is_key_ambiguous, .. } =
             prepare.ledger_write.as_mut()?;
+        let token = self.find_live_token(context, state, call, &prepare.ledger_key);
+        let (store, elapsed_ms) = (&mut *context.store, state.get_elapsed_ms(context.now));
         let position = KeyPosition::from_key(&prepare.ledger_key);
         let is_replay = self.check_transaction_replay(store, elapsed_ms, call, &prepare.ledger_key);
         let token_id = RecordId::from_ledger_key(&prepare.ledger_key);
-        let token = self.tokens.find_record(store, token_id);
         if token.is_none() {
             if is_replay || self.is_covered_by_expired_token(store, call, &prepare.ledger_key) {
                 return Some(Vote::AmbiguousCall);

@@ -1,7 +1,7 @@
 //! Copies the records of a migrating range from one group's log to another's.
 
 use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
-use super::{RetainedRecords, RetentionLog};
+use super::{EXPIRY_STEP_COUNT, RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{GroupStore, Timestamp, get_encoded_bytes};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -102,12 +102,17 @@ impl RetentionLog {
         let sequences = self.find_sequences(store, &records);
         let mut stored_records = self.read_records(store, &sequences);
         for (header, content) in records {
+            let expiry_ms = elapsed_ms + header.expiry_ms;
             if stored_records.get(&header.id).is_some_and(|(latest_header, latest_content)| {
-                latest_header.position == header.position && latest_content.supersedes(&content)
+                // This log's copy has aged while the source had no leader. Each transfer adds a little time too.
+                let is_outlived = latest_header.expiry_ms + self.lifetime_ms / EXPIRY_STEP_COUNT < expiry_ms
+                    && matches!(content.get_content(), Retained::Token { .. })
+                    && *latest_content == content;
+                latest_header.position == header.position && latest_content.supersedes(&content) && !is_outlived
             }) {
                 continue;
             }
-            let record = (RecordHeader { expiry_ms: elapsed_ms + header.expiry_ms, ..header }, content);
+            let record = (RecordHeader { expiry_ms, ..header }, content);
             self.append_record(store, &record);
             stored_records.insert(header.id, record);
         }
