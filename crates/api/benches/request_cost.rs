@@ -50,7 +50,7 @@ impl Backend for ConstantBackend {
             ClientRequest::Read(keys, _) => {
                 ClientResponse::Items(keys.iter().map(|_| Some(self.item.clone())).collect())
             }
-            ClientRequest::Scan(_, _) => ClientResponse::Page(Page {
+            ClientRequest::Scan(..) | ClientRequest::Query(..) => ClientResponse::Page(Page {
                 items: vec![self.item.clone(); INVENTORY_ITEM_COUNT],
                 is_limit_reached: false,
             }),

@@ -298,6 +298,8 @@ pub enum ClientRequest {
     Read(smallvec::SmallVec<[Key; 1]>, TryNumber),
     /// Answered by [`ClientResponse::Page`].
     Scan(ScanRequest, TryNumber),
+    /// Like `Scan`, but an unavailable group fails the page instead of ending it.
+    Query(ScanRequest, TryNumber),
     /// Answered by [`ClientResponse::Write`].
     Write(ItemWrite, CallIdentity),
     /// Answered by [`ClientResponse::Transaction`].
@@ -317,7 +319,7 @@ impl ClientRequest {
     /// Returns the call of a request that changes something, or `None` for a read.
     pub fn get_call(&self) -> Option<CallIdentity> {
         match self {
-            Self::Read(..) | Self::Scan(..) | Self::Job(_) | Self::FindWrites { .. } => None,
+            Self::Read(..) | Self::Scan(..) | Self::Query(..) | Self::Job(_) | Self::FindWrites { .. } => None,
             Self::Write(_, call) | Self::Transaction(WriteTransaction { call, .. }) => Some(*call),
             Self::Catalog(request) => request.get_call(),
         }
@@ -326,7 +328,7 @@ impl ClientRequest {
     /// Returns which try of its SDK call the request is. A read of the catalog counts as a first try.
     pub fn get_try_number(&self) -> TryNumber {
         match self {
-            Self::Read(_, try_number) | Self::Scan(_, try_number) => *try_number,
+            Self::Read(_, try_number) | Self::Scan(_, try_number) | Self::Query(_, try_number) => *try_number,
             _ => self.get_call().map_or(1, |call| call.try_number),
         }
     }

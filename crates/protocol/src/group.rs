@@ -287,6 +287,8 @@ pub enum GroupResponse {
         items: Vec<Item>,
         is_limit_reached: bool,
         remainder: Option<KeyRange>,
+        /// How long the leader read, or waited for locks. It excludes the wait for a quorum.
+        execution_duration: Duration,
     },
     Write(WriteResult),
     /// Answers a plain write in place of `Write`. See [`crate::TryStatus::Ambiguous`].

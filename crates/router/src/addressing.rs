@@ -46,7 +46,7 @@ impl Resolver<'_> {
     pub fn list_groups(self, request: &ClientRequest) -> SmallVec<[GroupId; 10]> {
         let (keys, writes, scan): (&[Key], &[ItemWrite], _) = match request {
             ClientRequest::Read(keys, _) => (keys, &[], None),
-            ClientRequest::Scan(scan, _) => (&[], &[], Some(scan)),
+            ClientRequest::Scan(scan, _) | ClientRequest::Query(scan, _) => (&[], &[], Some(scan)),
             ClientRequest::Write(write, _) => (&[], std::slice::from_ref(write), None),
             ClientRequest::Transaction(transaction) => {
                 (std::slice::from_ref(&transaction.ledger_key), &transaction.writes, None)

@@ -2,6 +2,9 @@
 //!
 //! A page can only be continued from an item. One that has items therefore ends early when its deadline is near,
 //! and one that has none searches many ranges at once.
+//!
+//! Applications often read only the first page of a small Query. So a Query ends early only if it is slow by itself, as
+//! over contended items, where a retry would be as slow. Time that it loses to an unavailable group does not count.
 
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_model::{Direction, Item, KeyRange};
@@ -14,6 +17,10 @@ use std::time::Duration;
 /// A page that has items starts no further request this long before its deadline, and abandons its last one at half of
 /// that. Until then it behaves like a complete read, so that a failover does not shorten it.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
+/// A Query can end early once its answered requests have taken this long.
+const MIN_QUERY_WORK: Duration = Duration::from_secs(1);
+/// What a request takes beyond its execution and this time is attributed to an outage.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The search for the first item starts after this many ranges without one.
 const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
@@ -24,6 +31,10 @@ pub(crate) struct Scan {
     /// The range and the limits that are left.
     request: ScanRequest,
     deadline: MonotonicTime,
+    /// The page cannot end early before answered requests have taken this much more time.
+    required_work: Duration,
+    /// The time of the latest result, or of the start.
+    progress_at: MonotonicTime,
     empty_range_count: usize,
     /// The first parts of the range while they are searched, each with whether it is empty once that is known.
     searched_ranges: VecDeque<(KeyRange, Option<bool>)>,
@@ -33,21 +44,40 @@ impl Scan {
     pub fn start(step: &mut Step<'_>, request: ScanRequest, deadline: MonotonicTime) -> Self {
         step.call_owners(GroupRequest::Scan(request.clone()), None, deadline);
         let searched_ranges = VecDeque::new();
-        Self { items: Vec::new(), request, deadline, empty_range_count: 0, searched_ranges }
+        Self {
+            items: Vec::new(),
+            request,
+            deadline,
+            required_work: Duration::ZERO,
+            progress_at: step.now,
+            empty_range_count: 0,
+            searched_ranges,
+        }
+    }
+
+    pub fn start_query(step: &mut Step<'_>, request: ScanRequest, deadline: MonotonicTime) -> Self {
+        Self { required_work: MIN_QUERY_WORK, ..Self::start(step, request, deadline) }
     }
 
     pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
+        let duration = step.now - std::mem::replace(&mut self.progress_at, step.now);
+        if let Ok(GroupResponse::Page { execution_duration, .. }) = result {
+            self.required_work =
+                self.required_work.saturating_sub(duration.min(execution_duration.saturating_add(MAX_ROUND_TRIP)));
+        }
         match (request, result) {
             (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
                 self.handle_search_result(step, request, result)
             }
-            (_, Ok(GroupResponse::Page { items, is_limit_reached, remainder })) => {
+            (_, Ok(GroupResponse::Page { items, is_limit_reached, remainder, .. })) => {
                 match remainder.filter(|range| !is_limit_reached && !range.is_empty()) {
                     Some(range) => self.continue_page(step, items, range),
                     None => self.finish_page(items, is_limit_reached),
                 }
             }
-            (_, Err(error)) if !self.items.is_empty() && self.is_late(step) && error != GroupError::TableDropped => {
+            (_, Err(error))
+                if !self.items.is_empty() && self.should_end_early(step) && error != GroupError::TableDropped =>
+            {
                 self.finish_page(Vec::new(), true)
             }
             (_, result) => Transition::Respond(Err(convert_error(&result.err().unwrap_or(GroupError::Unknown), false))),
@@ -65,15 +95,16 @@ impl Scan {
             request.max_item_count = request.max_item_count.saturating_sub(1);
             request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
         }
-        if request.max_item_count == 0 || request.max_size_bytes == 0 || self.is_late(step) {
+        if request.max_item_count == 0 || request.max_size_bytes == 0 || self.should_end_early(step) {
             return self.finish_page(items, true);
         }
         self.items.extend(items);
-        self.read_range(step, step.now + (self.deadline - step.now - DEADLINE_MARGIN / 2))
+        let margin = if self.required_work.is_zero() { DEADLINE_MARGIN / 2 } else { Duration::ZERO };
+        self.read_range(step, step.now + (self.deadline - step.now - margin))
     }
 
-    fn is_late(&self, step: &Step<'_>) -> bool {
-        step.now + DEADLINE_MARGIN >= self.deadline
+    fn should_end_early(&self, step: &Step<'_>) -> bool {
+        self.required_work.is_zero() && step.now + DEADLINE_MARGIN >= self.deadline
     }
 
     fn read_range(&self, step: &mut Step<'_>, deadline: MonotonicTime) -> Transition {

@@ -174,12 +174,13 @@ impl Simulation {
         let mut rng = self.fork_rng();
         let direction = if rng.bool() { Direction::Forward } else { Direction::Backward };
         let table_id = TableId::from_key(&range.start);
+        let create_request = if range == table_id.get_range() { ClientRequest::Scan } else { ClientRequest::Query };
         let mut items = Vec::new();
         loop {
             let max_item_count = 1 << rng.u32(..8);
             let max_size_bytes = 200 << rng.u32(..8);
             let request = ScanRequest { range: range.clone(), direction, max_item_count, max_size_bytes };
-            let result = self.send_request(ClientRequest::Scan(request, 1), self.choose_deadline()).await;
+            let result = self.send_request(create_request(request, 1), self.choose_deadline()).await;
             let Some(Ok(ClientResponse::Page(Page { items: page, is_limit_reached }))) = result else {
                 return Ok(None);
             };

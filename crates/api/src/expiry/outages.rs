@@ -7,7 +7,7 @@ use crate::Backend;
 use crate::error::ApiResult;
 use crate::operations::{MAX_PAGE_BYTES, read_page};
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_protocol::{GroupId, Page, REQUEST_TIMEOUT, ScanRequest};
+use coppicedb_protocol::{ClientRequest, GroupId, Page, REQUEST_TIMEOUT, ScanRequest};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,7 +41,7 @@ async fn read_range(
     max_item_count: u32,
 ) -> ApiResult<Page> {
     let request = ScanRequest { range, direction, max_item_count, max_size_bytes: MAX_PAGE_BYTES };
-    read_page(backend, request, 1, Instant::now() + REQUEST_TIMEOUT).await
+    read_page(backend, ClientRequest::Scan, request, 1, Instant::now() + REQUEST_TIMEOUT).await
 }
 
 impl GroupOutages {

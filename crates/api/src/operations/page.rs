@@ -140,6 +140,7 @@ pub(crate) fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) 
 /// Reads up to `max_item_count` items and about 1 MB. The range can be empty.
 pub(crate) async fn read_page(
     backend: &impl Backend,
+    create_request: fn(ScanRequest, TryNumber) -> ClientRequest,
     request: ScanRequest,
     try_number: TryNumber,
     deadline: Instant,
@@ -147,7 +148,7 @@ pub(crate) async fn read_page(
     if request.range.is_empty() {
         return Ok(Page::default());
     }
-    match backend.execute_until(ClientRequest::Scan(request, try_number), deadline).await? {
+    match backend.execute_until(create_request(request, try_number), deadline).await? {
         ClientResponse::Page(page) => Ok(page),
         _ => Err(ApiError::from_unexpected_response()),
     }
@@ -245,12 +246,19 @@ impl<B: Backend> Call<'_, B> {
     }
 
     /// Reads a page within the node's capacity for multi-item reads.
-    async fn read_admitted_page(&self, range: KeyRange, direction: Direction, limit: usize) -> ApiResult<Page> {
+    async fn read_admitted_page(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+        is_query: bool,
+    ) -> ApiResult<Page> {
         let try_number = self.request.get_try_number();
+        let create_request = if is_query { ClientRequest::Query } else { ClientRequest::Scan };
         let read_up_to = |item_count: usize, max_size_bytes| {
             let request =
                 ScanRequest { range: range.clone(), direction, max_item_count: item_count as u32, max_size_bytes };
-            read_page(&self.server.backend, request, try_number, self.get_read_deadline())
+            read_page(&self.server.backend, create_request, request, try_number, self.get_read_deadline())
         };
         let max_item_count = Cell::new(limit);
         let read_sample = async || {
@@ -279,7 +287,8 @@ impl<B: Backend> Call<'_, B> {
         direction: Direction,
         output: &mut Vec<u8>,
     ) -> ApiResult {
-        let mut page = self.read_admitted_page(range, direction, input.limit.unwrap_or(MAX_LIMIT) as usize).await?;
+        let limit = input.limit.unwrap_or(MAX_LIMIT) as usize;
+        let mut page = self.read_admitted_page(range, direction, limit, expressions.key_condition.is_some()).await?;
         let cost_bytes = limit_evaluation_cost(&mut page, expressions)?;
         let memory_bytes = measure_page(&page) + page.items.len() * ITEM_OVERHEAD_BYTES;
         self.server.admit_response(memory_bytes).await?;

@@ -208,7 +208,7 @@ impl Backend for MemoryBackend {
                 keys.iter().try_for_each(|key| self.check_table(key))?;
                 ClientResponse::Items(keys.iter().map(|key| self.items.borrow().get(key).cloned()).collect())
             }
-            ClientRequest::Scan(request, _) => {
+            ClientRequest::Scan(request, _) | ClientRequest::Query(request, _) => {
                 self.check_table(&request.range.start)?;
                 ClientResponse::Page(self.scan_range(request))
             }

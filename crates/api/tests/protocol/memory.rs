@@ -150,7 +150,7 @@ fn test_simultaneous_pages_of_tiny_items_are_admitted_by_their_item_count() {
         let item_counts_by_time = Rc::new(RefCell::new(BTreeMap::<Instant, usize>::new()));
         let item_counts = item_counts_by_time.clone();
         fixture.interceptor.replace(Some(Box::new(move |backend, request| {
-            if let ClientRequest::Scan(request, _) = request {
+            if let ClientRequest::Scan(request, _) | ClientRequest::Query(request, _) = request {
                 let item_count = backend.scan_range(request.clone()).items.len();
                 *item_counts.borrow_mut().entry(Instant::now()).or_default() += item_count;
             }

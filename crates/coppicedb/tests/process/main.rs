@@ -17,6 +17,7 @@ mod harness;
 mod health;
 mod live_copies;
 mod lost_tables;
+mod pages;
 mod partial_partition;
 mod removal;
 mod salvage;

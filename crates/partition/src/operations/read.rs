@@ -200,7 +200,9 @@ impl<'a> Reader<'a> {
             }
         }
         let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());
-        let page = GroupResponse::Page { items: std::mem::take(items), is_limit_reached, remainder };
+        let execution_duration = context.now + SCAN_TIMEOUT - timeout_at;
+        let page =
+            GroupResponse::Page { items: std::mem::take(items), is_limit_reached, remainder, execution_duration };
         Ok((page, Barrier::confirm_after(self.group.ownership_index.max(*read_dependency))))
     }
 }

@@ -101,9 +101,16 @@ fn test_scan_that_waits_returns_the_items_before_the_locked_one() {
         assert_eq!(cluster.take_reply(scan), None);
         cluster.advance_time(std::time::Duration::from_millis(300));
         let reply = cluster.take_reply(scan);
-        let Some(Ok(GroupResponse::Page { items, is_limit_reached: false, remainder: Some(range) })) = reply else {
+        let Some(Ok(GroupResponse::Page {
+            items,
+            is_limit_reached: false,
+            remainder: Some(range),
+            execution_duration,
+        })) = reply
+        else {
             panic!("reply={reply:?}")
         };
+        assert!((250..=300).contains(&execution_duration.as_millis()), "execution_duration={execution_duration:?}");
         assert_eq!((items, range.contains(&first), range.contains(&second)), (vec![create_item(0)], false, true));
     }
 }

@@ -5,6 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 fn prepare_token(cluster: &mut Cluster, attempt: AttemptId, digest: u128, try_number: u32) -> Option<Vote> {
+    prepare_ledger_key(cluster, create_ledger_key("token"), attempt, digest, try_number)
+}
+
+fn prepare_ledger_key(
+    cluster: &mut Cluster,
+    ledger_key: Key,
+    attempt: AttemptId,
+    digest: u128,
+    try_number: u32,
+) -> Option<Vote> {
     let ledger_write = Some(LedgerWrite {
         digest,
         call: CallIdentity::new(7, try_number),
@@ -15,7 +25,6 @@ fn prepare_token(cluster: &mut Cluster, attempt: AttemptId, digest: u128, try_nu
         cancellation: Vec::new(),
         keys: vec![],
     });
-    let ledger_key = create_ledger_key("token");
     let owner = cluster.find_owner(&ledger_key);
     let prepare =
         Prepare { attempt, priority: attempt, ledger_key, ledger_write, writes: vec![], read_lock_timeout: None };
@@ -45,6 +54,19 @@ pub fn validate_version(cluster: &mut Cluster, key: &Key, version: ReadVersion, 
     cluster.execute_request(ROOT, request) == Ok(GroupResponse::Validated(true))
 }
 
+/// Returns the items, `is_limit_reached` and the remainder of the reply to `scan`.
+fn take_page(
+    cluster: &mut Cluster,
+    scan: RequestId,
+) -> (Vec<coppicedb_model::Item>, bool, Option<coppicedb_model::KeyRange>) {
+    match cluster.take_reply(scan) {
+        Some(Ok(GroupResponse::Page { items, is_limit_reached, remainder, .. })) => {
+            (items, is_limit_reached, remainder)
+        }
+        reply => panic!("reply={reply:?}"),
+    }
+}
+
 #[test]
 fn test_read_and_scan_wait_for_pending_insert_across_failover() {
     let mut cluster = Cluster::new();
@@ -61,9 +83,8 @@ fn test_read_and_scan_wait_for_pending_insert_across_failover() {
     cluster.commit_key(attempt, &key);
     assert_eq!(cluster.take_item(read), Some(create_item(2)));
     for (scan, golds) in scans.into_iter().zip([[1, 2], [2, 1]]) {
-        let expected =
-            GroupResponse::Page { items: golds.map(create_item).into(), is_limit_reached: false, remainder: None };
-        assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+        let expected = (golds.map(create_item).into(), false, None);
+        assert_eq!(take_page(&mut cluster, scan), expected);
     }
 }
 
@@ -81,8 +102,8 @@ fn test_large_scan_lets_other_requests_pass() {
         assert_eq!(cluster.take_reply(scan), None);
         cluster.run_for(std::time::Duration::from_millis(100));
         let items = expected_golds.into_iter().map(create_item).collect();
-        let expected = GroupResponse::Page { items, is_limit_reached: true, remainder: None };
-        assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+        let expected = (items, true, None);
+        assert_eq!(take_page(&mut cluster, scan), expected);
     }
 }
 
@@ -97,8 +118,8 @@ fn test_scan_step_that_ends_at_the_last_owned_key_returns_its_page() {
     let scan = cluster.submit_request(ROOT, GroupRequest::Scan(request));
     cluster.run_for(std::time::Duration::from_millis(100));
     let items = (0..3).map(create_item).collect();
-    let expected = GroupResponse::Page { items, is_limit_reached: false, remainder: Some(remainder) };
-    assert_eq!(cluster.take_reply(scan), Some(Ok(expected)));
+    let expected = (items, false, Some(remainder));
+    assert_eq!(take_page(&mut cluster, scan), expected);
 }
 
 #[test]
@@ -233,15 +254,76 @@ fn test_token_expires_although_its_group_changes_its_leader_often() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 284")]
-fn test_token_expires_while_its_group_has_no_leader() {
+fn test_time_without_a_leader_does_not_count_towards_the_lifetime_of_a_token() {
     let mut cluster = create_cluster_with_token();
     cluster.fail_over(cluster.find_owner(&create_ledger_key("token")));
     cluster.now = cluster.now + 2 * TOKEN_LIFETIME;
-    cluster.advance_time(Duration::from_secs(70));
-    let vote = reuse_token(&mut cluster);
-    assert_ne!(vote, Some(Vote::TokenMismatch), "known issue 284: the token still exists after 20 minutes");
-    assert!(matches!(vote, Some(Vote::Yes(_))), "vote={vote:?}");
+    cluster.advance_time(Duration::from_secs(599));
+    assert_eq!(reuse_token(&mut cluster), Some(Vote::TokenMismatch));
+    cluster.advance_time(Duration::from_secs(61));
+    assert!(matches!(reuse_token(&mut cluster), Some(Vote::Yes(_))));
+}
+
+/// Returns a cluster whose token is 561 s old and has just migrated, and the token's attempt. A new token follows it in the log.
+fn create_cluster_with_migrated_token() -> (Cluster, AttemptId) {
+    let mut cluster = Cluster::new();
+    let ledger_key = create_ledger_key("token");
+    let attempt = cluster.issue_attempt_id();
+    prepare_token(&mut cluster, attempt, 1, 1);
+    cluster.commit_key(attempt, &ledger_key);
+    cluster.advance_time(Duration::from_secs(560));
+    cluster.start_migration(&ledger_key);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.find_owner(&ledger_key), OTHER);
+    let mut other_keys = (0..).map(|index| create_ledger_key(&format!("other-{index}")));
+    let other_key = other_keys.find(|key| cluster.find_owner(key) == OTHER).unwrap();
+    let other_attempt = cluster.issue_attempt_id();
+    assert!(matches!(prepare_ledger_key(&mut cluster, other_key.clone(), other_attempt, 1, 1), Some(Vote::Yes(_))));
+    cluster.commit_key(other_attempt, &other_key);
+    (cluster, attempt)
+}
+
+#[test]
+fn test_migration_neither_shortens_nor_extends_the_lifetime_of_a_token() {
+    let (mut cluster, first_attempt) = create_cluster_with_migrated_token();
+    cluster.advance_time(TOKEN_LIFETIME - Duration::from_secs(562));
+    assert_eq!(reuse_token(&mut cluster), Some(Vote::TokenMismatch));
+    cluster.advance_time(Duration::from_secs(41));
+    let attempt = cluster.issue_attempt_id();
+    assert!(matches!(prepare_token(&mut cluster, attempt, 1, 1), Some(Vote::Yes(_))));
+    cluster.commit_key(attempt, &create_ledger_key("token"));
+    assert_eq!(decide_attempt(&mut cluster, first_attempt, Some(Verdict::Abort)), AttemptStatus::Expired);
+    cluster.advance_time(Duration::from_secs(615));
+    assert_eq!(reuse_token(&mut cluster), Some(Vote::TokenMismatch));
+}
+
+#[test]
+fn test_token_that_returns_to_a_group_keeps_the_time_of_an_outage_elsewhere() {
+    let mut cluster = create_cluster_with_token();
+    let ledger_key = create_ledger_key("token");
+    for expected_owner in [OTHER, ROOT] {
+        if expected_owner == ROOT {
+            cluster.fail_over(OTHER);
+            cluster.now = cluster.now + Duration::from_secs(300);
+        }
+        cluster.start_migration(&ledger_key);
+        cluster.run_for(Duration::from_secs(1));
+        assert_eq!(cluster.find_owner(&ledger_key), expected_owner);
+    }
+    cluster.advance_time(Duration::from_secs(597));
+    assert_eq!(reuse_token(&mut cluster), Some(Vote::TokenMismatch));
+}
+
+#[test]
+fn test_new_leader_does_not_revive_a_token_that_is_being_reused() {
+    let (mut cluster, _) = create_cluster_with_migrated_token();
+    let is_expired = (0..100).any(|_| {
+        cluster.advance_time(Duration::from_secs(1));
+        reuse_token(&mut cluster) != Some(Vote::TokenMismatch)
+    });
+    assert!(is_expired);
+    cluster.fail_over(OTHER);
+    assert_ne!(reuse_token(&mut cluster), Some(Vote::TokenMismatch));
 }
 
 #[test]

@@ -107,11 +107,14 @@ impl Router {
                     Operation::Read(ReadTransaction::start(step, keys, deadline))
                 });
             }
-            ClientRequest::Scan(scan, _) if scan.range.is_empty() => {
+            ClientRequest::Scan(scan, _) | ClientRequest::Query(scan, _) if scan.range.is_empty() => {
                 self.respond(token, Ok(ClientResponse::Page(Page::default())), 0);
             }
             ClientRequest::Scan(scan, _) => {
                 self.start_operation(context, token, |step| Operation::Scan(Scan::start(step, scan, deadline)));
+            }
+            ClientRequest::Query(scan, _) => {
+                self.start_operation(context, token, |step| Operation::Scan(Scan::start_query(step, scan, deadline)));
             }
             ClientRequest::Transaction(transaction) => {
                 let start = |step: &mut Step<'_>| {

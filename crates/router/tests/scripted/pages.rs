@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::*;
+use std::time::Duration;
 
 const RANGE_COUNT: u16 = 1_000;
 const ROUND_TRIP_MS: u64 = 50;
@@ -12,8 +13,12 @@ fn create_range(index: u16) -> KeyRange {
     KeyRange { start: create_boundary(index), end: create_boundary(index + 1) }
 }
 
-/// Starts a scan of [`RANGE_COUNT`] ranges, whose owners alternate. Those of the root group have no cached route.
 fn start_scan(direction: Direction) -> Fixture {
+    start_page(ClientRequest::Scan, direction)
+}
+
+/// Starts a page of [`RANGE_COUNT`] ranges, whose owners alternate. Those of the root group have no cached route.
+fn start_page(create_request: fn(ScanRequest, TryNumber) -> ClientRequest, direction: Direction) -> Fixture {
     let mut fixture = Fixture::new();
     for index in (0..RANGE_COUNT).filter(|index| index % 3 > 0) {
         let route = Route { range: create_range(index), group_id: GroupId(1 + u32::from(index % 3)), generation: 1 };
@@ -21,7 +26,7 @@ fn start_scan(direction: Direction) -> Fixture {
     }
     let range = KeyRange { start: create_range(0).start, end: create_range(RANGE_COUNT - 1).end };
     let request = ScanRequest { range, direction, max_item_count: 1_000, max_size_bytes: 1 << 20 };
-    fixture.submit_request(ClientRequest::Scan(request, 1));
+    fixture.submit_request(create_request(request, 1));
     fixture
 }
 
@@ -41,7 +46,10 @@ fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
             let items = Vec::from_iter(has_item(index).then(|| create_item(index.into())));
             let is_limit_reached = items.len() == *max_item_count as usize;
             let remainder = (!is_limit_reached && !rest.is_empty()).then_some(rest);
-            fixture.deliver_reply(&sent, Ok(GroupResponse::Page { items, is_limit_reached, remainder }));
+            fixture.deliver_reply(
+                &sent,
+                Ok(GroupResponse::Page { items, is_limit_reached, remainder, execution_duration: Duration::ZERO }),
+            );
         }
         match fixture.take_response() {
             Some(Ok(ClientResponse::Page(page))) => return page,
@@ -68,13 +76,48 @@ fn test_slow_page_ends_with_the_items_so_far() {
     assert_eq!(page, Page { items: (0..60).map(create_item).collect(), is_limit_reached: true });
 }
 
+fn create_first_page(execution_duration: Duration) -> GroupResponse {
+    GroupResponse::Page {
+        items: vec![create_item(0)],
+        is_limit_reached: false,
+        remainder: Some(create_range(1)),
+        execution_duration,
+    }
+}
+
 #[test]
 fn test_page_ends_before_an_unavailable_range() {
     let mut fixture = start_scan(Direction::Forward);
     let items = vec![create_item(0)];
-    let page = GroupResponse::Page { items: items.clone(), is_limit_reached: false, remainder: Some(create_range(1)) };
+    let page = create_first_page(Duration::ZERO);
     fixture.answer_request(1, Ok(page));
     let (result, elapsed) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
     assert_eq!(result, Ok(ClientResponse::Page(Page { items, is_limit_reached: true })));
     assert!(elapsed > TIMEOUT / 2 && elapsed < TIMEOUT, "elapsed={elapsed:?}");
+}
+
+#[test]
+fn test_query_fails_at_an_unavailable_range() {
+    let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
+    fixture.answer_request(1, Ok(create_first_page(Duration::ZERO)));
+    let (result, _) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
+    assert!(matches!(result, Err(ClientError::Refused(_))), "result={result:?}");
+}
+
+#[test]
+fn test_late_query_ends_early_after_contention_but_not_after_an_outage() {
+    let short_page = ClientResponse::Page(Page { items: vec![create_item(0)], is_limit_reached: true });
+    for (execution_ms, expected_response) in [(3_400, Some(Ok(short_page))), (0, None)] {
+        let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
+        fixture.advance_time(3_500);
+        let sent = std::mem::take(&mut fixture.transport.requests).into_iter().next_back().unwrap();
+        fixture.deliver_reply(&sent, Ok(create_first_page(Duration::from_millis(execution_ms))));
+        assert_eq!(fixture.take_response(), expected_response);
+    }
+}
+
+#[test]
+fn test_query_of_more_ranges_than_fit_its_deadline_ends_with_the_items_so_far() {
+    let page = read_page(&mut start_page(ClientRequest::Query, Direction::Forward), |_| true);
+    assert_eq!(page, Page { items: (0..60).map(create_item).collect(), is_limit_reached: true });
 }

@@ -112,7 +112,12 @@ fn test_read_that_yields_after_a_lost_try_is_retried() {
 fn test_scan_continues_in_next_group_with_remaining_limits() {
     let create_range = |end_group| KeyRange { start: create_key(1, 0), end: create_route(end_group, 0, 0).range.end };
     let create_page = |number, remainder| {
-        Ok(GroupResponse::Page { items: vec![create_item(number)], is_limit_reached: false, remainder })
+        Ok(GroupResponse::Page {
+            items: vec![create_item(number)],
+            is_limit_reached: false,
+            remainder,
+            execution_duration: Default::default(),
+        })
     };
     let mut fixture = Fixture::new();
     let scan =
