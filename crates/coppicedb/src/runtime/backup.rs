@@ -99,9 +99,10 @@ impl Host for BackupHost<'_> {
 
     async fn fetch_other_clocks(&self) -> Option<ClockReadings> {
         match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
-            Some(Ok(AdminResponse::Time(time))) => {
-                Some(ClockReadings { other_seconds: time.other_readings, is_own_clock_synchronized: false })
-            }
+            Some(Ok(AdminResponse::Time(time))) => Some(ClockReadings {
+                other_seconds: time.other_readings,
+                is_own_clock_synchronized: time.is_own_clock_synchronized,
+            }),
             _ => None,
         }
     }
