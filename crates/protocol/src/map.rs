@@ -153,7 +153,7 @@ impl NodeRecord {
 pub struct GroupRecord {
     /// The group.
     pub id: GroupId,
-    /// The nodes that hosted its voters at its last report, with the leader first.
+    /// The nodes that hosted its voters at its last report, with the leader first and the lagging ones last.
     pub members: Vec<NodeId>,
     /// The nodes that should host it, with the preferred leader first. Its leader moves towards this placement.
     pub target_members: Vec<NodeId>,

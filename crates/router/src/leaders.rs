@@ -1,7 +1,10 @@
 //! Chooses the node to which a group's requests are sent. Every choice is a hint: a wrong one costs a round trip.
+//!
+//! A wrong hint to a silent node costs a timeout instead, so gateways learn of a failure from the map, before they try
+//! that node: each leader reports its election and its lagging followers at once (journal/decisions/761-failures-in-the-map.md).
 
 use crate::{RouterContext, RouterMessage};
-use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId};
+use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId, NodeState};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -33,6 +36,8 @@ struct GroupHint {
     candidate: Option<NodeId>,
     /// Whether `candidate` answered as the leader or was named as such, as opposed to being the next member in turn.
     is_leader: bool,
+    /// The leader in the last map.
+    mapped_leader: Option<NodeId>,
     replied_at: MonotonicTime,
     next_probe_at: MonotonicTime,
     /// Until then, reads go straight to the leader.
@@ -46,6 +51,21 @@ pub(crate) struct Leaders {
 }
 
 impl Leaders {
+    /// Adopts the leader of `map` for each group in which that has changed, or whose candidate is down. The map can be
+    /// older than the hint, so tries in flight are not abandoned until that node answers as the leader.
+    pub fn apply_map(&mut self, map: &ClusterMap) {
+        for group in map.groups.values() {
+            let Some(&leader) = group.members.first() else { continue };
+            let hint = self.hints.entry(group.id).or_default();
+            let has_changed = hint.mapped_leader.replace(leader).is_some_and(|previous| previous != leader);
+            let is_outdated = |candidate| candidate != leader && (has_changed || is_down(map, candidate));
+            if hint.candidate.is_some_and(is_outdated) && !is_down(map, leader) {
+                hint.candidate = Some(leader);
+                hint.is_leader = false;
+            }
+        }
+    }
+
     pub fn choose_node(&mut self, context: &RouterContext<'_>, group_id: GroupId) -> Option<NodeId> {
         let hint = self.hints.get(&group_id);
         let candidate = hint.and_then(|hint| hint.candidate);
@@ -60,7 +80,8 @@ impl Leaders {
     }
 
     /// Returns the follower through which a read should reach `leader_id`, unless the local replica can confirm it.
-    /// Gateways in other processes all choose the same one, so that their reads share its frames.
+    /// Gateways in other processes all choose the same one, so that their reads share its frames. The map lists a
+    /// lagging follower last.
     pub fn choose_follower(
         &self,
         context: &RouterContext<'_>,
@@ -168,7 +189,11 @@ impl Leaders {
         let mut members = list_members(context.map, group_id);
         let next_index = members.iter().position(|&member| Some(member) == previous).map_or(0, |index| index + 1);
         members.rotate_left(next_index);
-        let connected_member = members.iter().find(|&&id| !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
+        // A first try skips the nodes that are down. Later ones do not, because the map can be outdated.
+        let is_skipped = |id| {
+            self.is_excluded(id, ROTATION_EXCLUSION, context.now) || (previous.is_none() && is_down(context.map, id))
+        };
+        let connected_member = members.iter().find(|&&id| !is_skipped(id));
         let candidate = connected_member.or(members.first()).copied();
         let hint = self.hints.entry(group_id).or_default();
         hint.candidate = candidate;
@@ -179,6 +204,10 @@ impl Leaders {
     fn is_excluded(&self, node_id: NodeId, duration: Duration, now: MonotonicTime) -> bool {
         self.disconnected_at.get(&node_id).is_some_and(|&disconnected_at| now - disconnected_at < duration)
     }
+}
+
+fn is_down(map: &ClusterMap, node_id: NodeId) -> bool {
+    map.nodes.get(&node_id).is_some_and(|node| matches!(node.state, NodeState::Down | NodeState::Removed))
 }
 
 /// Returns the present and the planned members of a group, with the last reported leader first.

@@ -61,3 +61,22 @@ fn test_viral_key_and_new_table_spread_within_ten_seconds() {
         assert!((1..=10_000).contains(&hot_ms), "surge={surge}, hot_ms={hot_ms}");
     }
 }
+
+/// Each gateway uses each group only once in 24 s, so it must learn of the outage without trying the group.
+#[test]
+fn test_p99_returns_three_seconds_after_a_zone_goes_silent() {
+    let arguments = "scale --nodes 201 --leaves-per-node 20 --write-rate 4 --frame-cost-us 20 --slow-machine-percent 0 \
+        --slow-connection-percent 0 --start-seconds 3 --load-seconds 50 --report-seconds 1 \
+        --skip inspection,controller-down,partial-partition,machine-loss,overload,cold-start";
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let report =
+        run_scale(ScaleOptions::parse_from(arguments.split(' ')), move |line| sender.send(line.to_owned()).unwrap());
+    assert_eq!(report.failure, None);
+    let lines = Vec::from_iter(receiver.try_iter());
+    let parse_p99_ms = |line: &String| line.split_once("p99_ms=")?.1.split(' ').next()?.parse::<u32>().ok();
+    let outage_index = lines.iter().position(|line| line.ends_with("== zone down")).unwrap();
+    let earlier_ms = parse_p99_ms(&lines[outage_index - 1]).unwrap();
+    let outage_ms = Vec::from_iter(lines[outage_index + 1..].iter().map_while(parse_p99_ms));
+    assert_eq!(outage_ms.len(), 15);
+    assert!(outage_ms[3..].iter().all(|&ms| ms <= 2 * earlier_ms), "earlier_ms={earlier_ms}, outage_ms={outage_ms:?}");
+}

@@ -131,7 +131,7 @@ impl Controller {
         }
         self.group_reports.insert(group.id, (group.term, now));
         let mut members = group.voters;
-        members.sort_by_key(|&node_id| (node_id != leader, node_id));
+        members.sort_by_key(|&node_id| (node_id != leader, !group.healthy_voters.contains(&node_id), node_id));
         let is_healthy = has_same_nodes(&members, &group.healthy_voters) && group.full_voters.is_empty();
         let lagging_voters = members.iter().copied().filter(|id| !group.healthy_voters.contains(id)).collect();
         let drop_version = group.load.drop_version;

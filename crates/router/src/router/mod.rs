@@ -257,6 +257,7 @@ impl Router {
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         self.calls.routes.purge_tables(map);
         self.calls.flow.apply_map(map);
+        self.calls.leaders.apply_map(map);
         if !self.is_gossip_frozen {
             self.gossip.choose_sources(self.node_id, map, now);
         }
