@@ -61,6 +61,8 @@ pub struct HostedReplica {
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// The node has discarded a copy that filled the disk, and refuses it until there is more space.
+    pub is_refusing_copies: bool,
 }
 
 /// The recent use of the thread that runs a node's turns.

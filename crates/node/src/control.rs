@@ -52,7 +52,11 @@ impl LocalNode for LocalView<'_> {
 
     fn get_disk_space(&self) -> DiskSpace {
         let statistics = self.host.get_storage().get_statistics();
-        DiskSpace { capacity_bytes: statistics.total_disk_bytes, free_bytes: statistics.free_disk_bytes }
+        DiskSpace {
+            capacity_bytes: statistics.total_disk_bytes,
+            free_bytes: statistics.free_disk_bytes,
+            is_refusing_copies: self.host.iterate_refused_copies().next().is_some(),
+        }
     }
 }
 

@@ -15,6 +15,18 @@ pub enum MoveKind {
     Repair,
     /// It replaces one on a draining node.
     Drain,
+    /// It replaces one on a node that is up, such as a shard that a lower `--threads` has retired.
+    Relocation,
+}
+
+impl MoveKind {
+    fn from_old_node(node: &NodeRecord) -> Self {
+        match node.state {
+            NodeState::Down | NodeState::Removed => Self::Repair,
+            NodeState::Draining => Self::Drain,
+            NodeState::Up => Self::Relocation,
+        }
+    }
 }
 
 /// Why no available node may take a replica.
@@ -68,6 +80,7 @@ fn describe_kind(kind: MoveKind, node_ids: &[NodeId]) -> (&'static str, &'static
         MoveKind::Repair if node_ids.is_empty() => ("repair", ""),
         MoveKind::Repair => ("repair", ", or start the nodes that are down"),
         MoveKind::Drain => ("drain", ", or cancel the drain"),
+        MoveKind::Relocation => ("relocation of the replicas", ""),
     }
 }
 
@@ -94,21 +107,29 @@ fn format_domain_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId]
 
 /// Returns why the drain of the process `node_id` cannot finish, if it cannot.
 pub(crate) fn explain_blocked_drain(map: &ClusterMap, node_id: NodeId) -> Option<String> {
-    let mut moves = list_blocked_moves(map, &FailureDomains::new(map), 0, |_, _| true).into_iter();
+    let mut moves = list_blocked_moves(map, &FailureDomains::new(map), 0, |_, _| true, |_| false).into_iter();
     moves
         .find(|blocked| blocked.kind == MoveKind::Drain && blocked.node_ids.contains(&node_id))
         .map(|blocked| blocked.message)
 }
 
-/// `has_space` returns whether a group's replica fits on a node.
+/// `has_space` returns whether a group's replica fits on a node, and `is_refusing_copies` whether a node has stopped
+/// receiving one that did not.
 pub(super) fn list_blocked_moves(
     map: &ClusterMap,
     domains: &FailureDomains<'_>,
     full_replica_count: usize,
     has_space: impl Fn(GroupId, &NodeRecord) -> bool,
+    is_refusing_copies: impl Fn(NodeId) -> bool,
 ) -> Vec<BlockedMove> {
     let mut blocked: BTreeMap<_, (BTreeSet<NodeId>, BTreeSet<GroupId>)> = BTreeMap::new();
     for group in map.groups.values() {
+        let mut add_move = |old_node: Option<&NodeRecord>, cause, level| {
+            let kind = old_node.map_or(MoveKind::Repair, MoveKind::from_old_node);
+            let (node_ids, group_ids) = blocked.entry((kind, cause, level)).or_default();
+            node_ids.extend(old_node.map(|node| node.process_id));
+            group_ids.insert(group.id);
+        };
         let members = group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id));
         let mut old_nodes: Vec<_> = members.filter(|node| !node.can_receive_replicas()).map(Some).collect();
         if group.target_members.len() < full_replica_count {
@@ -123,11 +144,16 @@ pub(super) fn list_blocked_moves(
                 None if destinations.any(|node| has_space(group.id, node)) => continue,
                 None => (BlockCause::DiskSpace, constraints[0].level),
             };
-            let is_draining = old_node.is_some_and(|node| node.state == NodeState::Draining);
-            let kind = if is_draining { MoveKind::Drain } else { MoveKind::Repair };
-            let (node_ids, group_ids) = blocked.entry((kind, cause, level)).or_default();
-            node_ids.extend(old_node.map(|node| node.process_id));
-            group_ids.insert(group.id);
+            add_move(old_node, cause, level);
+        }
+        if group.target_members.iter().any(|&node_id| !group.members.contains(&node_id) && is_refusing_copies(node_id))
+        {
+            let old_member = group.members.iter().find(|node_id| !group.target_members.contains(node_id));
+            add_move(
+                old_member.and_then(|node_id| map.nodes.get(node_id)),
+                BlockCause::DiskSpace,
+                DomainLevel::Process,
+            );
         }
     }
     let build_move = |((kind, cause, level), (node_ids, group_ids))| {

@@ -105,9 +105,9 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
     let get_size_bytes = |group_id| leaders.get(&group_id).map_or(0, |(_, group)| group.load.size_bytes);
     let arriving_bytes = ArrivingBytes::new(map, get_size_bytes);
+    let get_disk = |node_id| descriptions.get(&node_id).map(|description| description.disk).unwrap_or_default();
     let has_space = |group_id, node: &NodeRecord| {
-        let disk = descriptions.get(&node.id).map(|description| description.disk).unwrap_or_default();
-        arriving_bytes.can_admit_copy(node.process_id, disk, get_size_bytes(group_id))
+        arriving_bytes.can_admit_copy(node.process_id, get_disk(node.id), get_size_bytes(group_id))
     };
     ClusterStatus {
         cluster_id: format!("{:x}", map.cluster_id),
@@ -127,7 +127,9 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         nodes,
         groups,
         tables: tables.into_iter().collect(),
-        blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space),
+        blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space, |id| {
+            get_disk(id).is_refusing_copies
+        }),
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
         is_superseded: false,

@@ -80,6 +80,7 @@ impl DiskSpace {
 
     /// The factor of 2 is the hysteresis between shedding and receiving.
     fn has_space_for(self, size_bytes: u64) -> bool {
-        self.capacity_bytes == 0 || self.free_bytes >= size_bytes.saturating_add(2 * self.get_reserve_bytes())
+        let required_bytes = size_bytes.saturating_add(2 * self.get_reserve_bytes());
+        self.capacity_bytes == 0 || (self.free_bytes >= required_bytes && !self.is_refusing_copies)
     }
 }

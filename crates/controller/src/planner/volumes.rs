@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 /// The part of a volume that copies leave free.
 const HEADROOM_PERCENT: u64 = 15;
 /// The disk space of a replica, with its compactions, relative to its item bytes.
-const SPACE_AMPLIFICATION_PERCENT: u64 = 150;
+const SPACE_AMPLIFICATION: u64 = 2;
 
 /// The item bytes of the replicas that each process is about to receive. The shards of a process share one volume.
 pub(crate) struct ArrivingBytes {
@@ -40,7 +40,7 @@ impl ArrivingBytes {
             return true;
         }
         let item_bytes = size_bytes.saturating_add(self.by_process.get(&process_id).copied().unwrap_or(0));
-        let disk_bytes = item_bytes.saturating_mul(SPACE_AMPLIFICATION_PERCENT) / 100;
+        let disk_bytes = item_bytes.saturating_mul(SPACE_AMPLIFICATION);
         disk.has_space_for(disk_bytes) && disk.free_bytes - disk_bytes >= disk.capacity_bytes / 100 * HEADROOM_PERCENT
     }
 }

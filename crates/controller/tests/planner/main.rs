@@ -411,7 +411,7 @@ fn test_nearly_full_disk_sheds_and_receives_nothing() {
         model.run_for(Duration::from_secs(1));
         let full_node = model.map.groups[&GroupId(1)].members[1];
         model.observations.nodes.get_mut(&full_node).unwrap().disk =
-            DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20 };
+            DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20, is_refusing_copies: false };
         model.run_for(Duration::from_secs(2));
         for group in model.list_data_groups().filter(|group| group.members.contains(&full_node)) {
             assert!(model.leaves[&group.id].len() <= 20, "{case}: {group:?}");

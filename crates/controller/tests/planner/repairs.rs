@@ -16,7 +16,7 @@ fn create_model(node_count: usize) -> (Model, Vec<NodeId>) {
 }
 
 fn set_disk(model: &mut Model, node_id: NodeId, capacity_gib: u64, free_gib: u64) {
-    let disk = DiskSpace { capacity_bytes: capacity_gib * GIB, free_bytes: free_gib * GIB };
+    let disk = DiskSpace { capacity_bytes: capacity_gib * GIB, free_bytes: free_gib * GIB, is_refusing_copies: false };
     model.observations.nodes.get_mut(&node_id).unwrap().disk = disk;
 }
 
@@ -98,4 +98,16 @@ fn test_returned_node_cancels_its_repair_only_once_it_has_caught_up() {
     assert_eq!(start_copies(&mut model), destinations);
     model.observations.groups.values_mut().for_each(|group| group.lagging_voters.clear());
     assert_eq!(start_copies(&mut model), []);
+}
+
+#[test]
+fn test_refused_copy_gets_another_destination_although_its_volume_has_space_again() {
+    let (mut model, zone_ids) = create_model(12);
+    model.set_state(zone_ids[0], NodeState::Down, true);
+    model.observations.unreported_nodes.extend(&zone_ids[2..]);
+    assert!(start_copies(&mut model).contains(&zone_ids[1]));
+    set_disk(&mut model, zone_ids[1], 1_000, 500);
+    model.observations.nodes.get_mut(&zone_ids[1]).unwrap().disk.is_refusing_copies = true;
+    model.observations.unreported_nodes.clear();
+    assert!(!start_copies(&mut model).contains(&zone_ids[1]));
 }

@@ -6,6 +6,7 @@ mod damage;
 mod dispatch;
 mod generations;
 mod leader;
+mod oversized_copies;
 mod salvage;
 mod staging;
 
@@ -88,6 +89,7 @@ pub struct ReplicaHost {
     node_state: NodeState,
     replicas: Replicas,
     staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    oversized_copies: oversized_copies::OversizedCopies,
     /// Damaged ranges, each with the last record of its loss.
     unsynced_damage: VecDeque<(LogSequence, DamagedRange)>,
     timers: BinaryHeap<Reverse<(MonotonicTime, GroupId)>>,
@@ -126,6 +128,7 @@ impl ReplicaHost {
             node_state,
             replicas,
             staged_snapshots: BTreeMap::new(),
+            oversized_copies: Default::default(),
             unsynced_damage: VecDeque::new(),
             timers: BinaryHeap::new(),
             next_tick: now,

@@ -5,6 +5,7 @@
 //! unless the disk has no room for both. Its keys then count as lost, and it keeps its log and its votes.
 //!
 //! Each checkpoint records the progress of the incomplete snapshots that it holds, so that they outlast a restart.
+//! That of a new member is discarded when the disk is full, since it would keep the other replicas from accepting writes.
 
 use coppicedb_protocol::{Effect, GroupId, LogIndex, encode};
 use coppicedb_storage::CheckpointId;
@@ -29,6 +30,8 @@ pub(super) struct StagedSnapshot {
     state: CommittedState,
     store_id: StoreId,
     chunk_count: u64,
+    /// The bytes that this process has received.
+    size_bytes: u64,
     /// The keys that later entries write can have newer values. A resumed transfer sends all of those again.
     progress: Option<CopyProgress>,
     is_complete: bool,
@@ -48,6 +51,7 @@ impl StagedSnapshot {
             state,
             store_id,
             chunk_count: 0,
+            size_bytes: 0,
             progress: None,
             is_complete: false,
             is_repair: false,
@@ -91,6 +95,7 @@ impl ReplicaHost {
         {
             return self.send_outcome(address, transfer_id, SnapshotOutcome::Installed(state.position.index));
         }
+        self.oversized_copies.observe_chunk(group_id);
         let is_disk_full = !is_last && self.context.storage.get_health().is_full;
         let staged = self.staged_snapshots.get(&group_id);
         if staged.is_none_or(|staged| staged.transfer_id != transfer_id) {
@@ -98,25 +103,29 @@ impl ReplicaHost {
             let is_resumed = resumed_progress.is_some();
             let lacks_start =
                 sequence > 0 || (is_resumed && staged.is_none_or(|staged| staged.progress != resumed_progress));
-            let outcome = if lacks_start || is_superseded || self.context.storage.is_buffer_limit_exceeded() {
-                Some(SnapshotOutcome::Refused)
-            } else if is_disk_full {
-                // The sender tries again, by which time there can be room.
-                self.make_room_for_snapshot(address, &state, log_base).or(Some(SnapshotOutcome::Refused))
-            } else {
-                self.prepare_installation(address, &state)
-            };
+            let is_oversized = !is_last && self.iterate_refused_copies().any(|id| id == group_id);
+            let outcome =
+                if lacks_start || is_superseded || is_oversized || self.context.storage.is_buffer_limit_exceeded() {
+                    Some(SnapshotOutcome::Refused)
+                } else if is_disk_full {
+                    // The sender tries again, by which time there can be room.
+                    self.make_room_for_snapshot(address, &state, log_base).or(Some(SnapshotOutcome::Refused))
+                } else {
+                    self.prepare_installation(address, &state)
+                };
             if let Some(outcome) = outcome {
                 return self.send_outcome(address, transfer_id, outcome);
             }
-            let store_id = if is_resumed {
-                self.staged_snapshots[&group_id].store_id
+            let (store_id, size_bytes) = if is_resumed {
+                let staged = &self.staged_snapshots[&group_id];
+                (staged.store_id, staged.size_bytes)
             } else {
                 self.discard_staged_snapshot(group_id);
-                self.node_state.allocate_store_id()
+                (self.node_state.allocate_store_id(), 0)
             };
             let staged = StagedSnapshot {
                 progress: resumed_progress,
+                size_bytes,
                 ..StagedSnapshot::new(address, transfer_id, state.clone(), store_id)
             };
             if is_last && !is_resumed {
@@ -140,6 +149,7 @@ impl ReplicaHost {
                 staged.progress = progress;
             }
             staged.chunk_count = sequence + 1;
+            staged.size_bytes += size_bytes as u64;
             staged.is_complete = is_last;
             staged.state = state;
         }
@@ -307,8 +317,35 @@ impl ReplicaHost {
         }
     }
 
+    /// Returns the groups whose copies have filled the disk before, and are refused until it has more space.
+    pub fn iterate_refused_copies(&self) -> impl Iterator<Item = GroupId> {
+        let free_bytes = self.context.storage.get_statistics().free_disk_bytes;
+        let group_ids = self.oversized_copies.iterate_refused_groups(free_bytes);
+        group_ids.filter(|&group_id| !self.has_replica(group_id) && !self.staged_snapshots.contains_key(&group_id))
+    }
+
+    /// Discards the incomplete copies for new members if the disk is full.
+    fn discard_oversized_copies(&mut self) {
+        let storage = &mut self.context.storage;
+        if self.staged_snapshots.is_empty() || !storage.is_below_disk_reserve() {
+            return;
+        }
+        let free_bytes = storage.get_statistics().free_disk_bytes;
+        let is_new_member = |group_id: &GroupId, staged: &mut StagedSnapshot| {
+            !staged.is_complete && self.replicas.get_replica(*group_id).is_none()
+        };
+        for (group_id, staged) in self.staged_snapshots.extract_if(.., is_new_member) {
+            let staged_bytes = staged.size_bytes.max(storage.estimate_disk_bytes(&staged.store_id.get_spaces()));
+            tracing::warn!(%group_id, staged_bytes, free_bytes, "discarding an incomplete copy, because the disk is full");
+            storage.drop_spaces(staged.store_id.get_spaces());
+            self.oversized_copies.record_failure(group_id, staged_bytes, free_bytes);
+        }
+    }
+
     pub(super) fn expire_staged_snapshots(&mut self) {
         let max_idle_ticks = IDLE_TIMEOUTS * self.context.election_ticks;
+        self.discard_oversized_copies();
+        self.oversized_copies.handle_tick(max_idle_ticks);
         self.staged_snapshots.retain(|_, staged| {
             staged.idle_ticks += 1;
             if staged.idle_ticks > max_idle_ticks {

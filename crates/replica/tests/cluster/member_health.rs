@@ -267,7 +267,6 @@ fn test_replaced_leader_hands_off_to_a_voter_with_a_full_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 97")]
 fn test_copy_that_fills_its_only_destination_is_finished_or_discarded() {
     let mut cluster = Cluster::new(1, 2, ReplicaConfig::default());
     cluster.create_group(GROUP, vec![0]);
@@ -283,7 +282,17 @@ fn test_copy_that_fills_its_only_destination_is_finished_or_discarded() {
     cluster.set_placement(GROUP, vec![1]);
     cluster.run_for(60 * SECOND);
     let is_full = cluster.get_host(1).get_storage().get_health().is_full;
-    assert!(!is_full || !cluster.get_host(0).has_replica(GROUP), "known issue 97: the partial copy fills the disk");
+    assert!(!is_full || !cluster.get_host(0).has_replica(GROUP), "the partial copy fills the disk");
+    for step in 0..600 {
+        cluster.run_for(100 * MILLISECOND);
+        assert!(
+            !cluster.get_host(1).get_storage().get_health().is_full,
+            "the copy fills the disk again at step={step}"
+        );
+        assert_eq!(Vec::from_iter(cluster.get_host(1).iterate_refused_copies()), [GROUP], "step={step}");
+    }
+    cluster.machines[1].disk.set_capacity(100 << 20);
+    cluster.wait_until(|cluster| cluster.is_converged() && !cluster.get_host(0).has_replica(GROUP));
 }
 
 #[test]

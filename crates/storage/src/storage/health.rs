@@ -86,11 +86,15 @@ pub struct StorageStatistics {
 }
 
 impl Storage {
+    /// Returns whether the volume has less free space than its reserve.
+    pub fn is_below_disk_reserve(&self) -> bool {
+        self.disk_usage.free_bytes < self.disk_usage.limit_reserve(self.config.reserved_disk_bytes)
+    }
+
     /// Returns whether the node should admit client writes. Cheap enough to call for each request.
     pub fn get_health(&self) -> StorageHealth {
-        let reserved_bytes = self.disk_usage.limit_reserve(self.config.reserved_disk_bytes);
         StorageHealth {
-            is_full: self.disk_usage.free_bytes < reserved_bytes
+            is_full: self.is_below_disk_reserve()
                 || self.engine_status.lacks_descriptors
                 || self.log_worker.is_out_of_space
                 || self.checkpoint_worker.is_out_of_space
