@@ -28,3 +28,5 @@ and a torn frame that its parity completes counts as damage in the metric.
 **Tests.** `crates/storage/tests/suite/log_damage.rs`, in which two tests are expected to fail. The test of flipped bits in `faults.rs` demanded that some flips cost the last batch, which is this bug; it now allows no loss.
 The tests of truncation flip two bits, since one no longer truncates.
 With the parity they damage two blocks. Tests of full disks had sizes for frames of one block, so one has twice the reserve, and those of replicas have segments of twice the size.
+
+**Later.** A sole voter now syncs its log position to a second file before it acknowledges, so its destroyed last frame is reported. [Decision 740](../decisions/740-log-position-file.md) has the design and the proofs of the remaining limits. No test of this bug is expected to fail any more.

@@ -33,3 +33,11 @@ the upgrade, until the scrubber's next pass. An unreadable sector or a hard link
 A second sync for each change of the MANIFEST, and the metadata files of [bug 54](7054-sparse-blocks-lose-intact-keys.md).
 
 **Tests.** `lost_tables.rs`, `metadata_copies.rs` and `table_repair.rs` in `crates/rocksdb/tests/damage`, and the process test in `lost_tables.rs`. Three are expected to fail: a table that is missing with its metadata file, one that is missing on a full disk, and two truncated manifests. `test_missing_or_truncated_file_is_damage` now removes the metadata file too. The test of flipped bits no longer accepts a refused store. The tests of a store that must be refused now damage both manifests.
+
+**Later: a limit.** The rest is not a fix that is missing. Take a store with a table that puts a key, and no valid manifest. In one execution that table is live. In the other, a compaction had merged it with the key's deletion, and the process
+stopped before it removed the obsolete file. The files are the same, so a rebuilt manifest would either lose the item or resurrect it. Likewise, a table that is gone with its metadata file can have deleted any key of its range, or none.
+
+The remedy is the replacement of the store, which the node does by itself while another replica is intact. If every replica has lost its store, the groups answer nothing, and a backup must be restored.
+A table that is missing on a full disk takes the same path. That is a choice and not a proof: it costs a copy, and the old store is kept for a salvage until each group has an intact replica.
+
+The three tests that were expected to fail now check that the damage is reported, and that the replaced store keeps its checkpoint state and asks for every key.

@@ -23,3 +23,6 @@ Without any copy of the keys, two files that differ only in a destroyed key are 
 **Tests.** `test_sparse_block_with_destroyed_keys_loses_no_other_key` and `test_destroyed_sparse_blocks_lose_only_their_keys_also_in_a_table_of_an_earlier_release` in `crates/rocksdb/tests/damage`.
 The same with a destroyed list is expected to fail, and so is `test_missing_table_beyond_the_key_budget_loses_only_its_keys`.
 The process test of flipped bits under load demanded that over 800 KB are copied for 540 KB of damaged items, which is this bug. Its minimum is now the items themselves.
+
+**Later: a limit.** The two executions are those under "Left": the destroyed block either overwrote a key between its bounds, or did not, and an older table has a value for that key in both.
+The budget of lost keys is a bound on memory, and not a proof. The remedy for both is the copy of the range from another replica, or a restore if all replicas have lost it. The two tests that were expected to fail now check that every key is right after that copy.

@@ -28,6 +28,7 @@ impl Drop for DirectoryLock {
 }
 
 pub(crate) const SEGMENT_SUFFIX: &str = ".segment";
+pub(crate) const POSITION_FILE_NAME: &str = "position";
 
 pub(crate) struct LogDirectory {
     path: PathBuf,
@@ -45,23 +46,8 @@ impl LogDirectory {
     fn get_segment_path(&self, file_number: u64) -> PathBuf {
         self.path.join(format!("{file_number:08}{SEGMENT_SUFFIX}"))
     }
-}
 
-impl FileSystem for LogDirectory {
-    fn list_files(&self) -> io::Result<Vec<(u64, u64)>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            let name = entry.file_name();
-            if let Some(file_number) = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()) {
-                files.push((file_number, entry.path().metadata()?.len()));
-            }
-        }
-        Ok(files)
-    }
-
-    fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
-        let path = self.get_segment_path(file_number);
+    fn open_path(&self, path: PathBuf) -> io::Result<Box<dyn File>> {
         let is_borrowed = path.is_symlink() && is_overlay(&self.path.with_file_name(crate::STORE_DIRECTORY_NAME));
         let file =
             OpenOptions::new().read(true).write(!is_borrowed).create(!is_borrowed).truncate(false).open(&path)?;
@@ -80,6 +66,28 @@ impl FileSystem for LogDirectory {
             has_unreadable_sector: false,
             busy_microseconds: Arc::clone(&self.busy_microseconds),
         }))
+    }
+}
+
+impl FileSystem for LogDirectory {
+    fn list_files(&self) -> io::Result<Vec<(u64, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            if let Some(file_number) = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok()) {
+                files.push((file_number, entry.path().metadata()?.len()));
+            }
+        }
+        Ok(files)
+    }
+
+    fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
+        self.open_path(self.get_segment_path(file_number))
+    }
+
+    fn open_position_file(&self) -> io::Result<Box<dyn File>> {
+        self.open_path(self.path.join(POSITION_FILE_NAME))
     }
 
     fn remove_file(&self, file_number: u64) -> io::Result<()> {

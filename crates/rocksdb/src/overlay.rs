@@ -8,7 +8,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::{fs, io};
 
-use crate::file_system::DirectoryLock;
+use crate::file_system::{DirectoryLock, POSITION_FILE_NAME};
 use crate::{LOCK_FILE_NAME, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, take_lock};
 
 /// An empty file in the store of an overlay.
@@ -36,7 +36,8 @@ pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::
             let has_suffix = [".segment", ".sst", ".metadata"].iter().any(|suffix| name.ends_with(suffix));
             if has_suffix || ["checkpoint", "CURRENT"].contains(&&*name) {
                 symlink(source_path, path)?;
-            } else if name.contains("MANIFEST-") || ["checkpoint.pending", "DAMAGED", "saved-CURRENT"].contains(&&*name)
+            } else if name.contains("MANIFEST-")
+                || [POSITION_FILE_NAME, "checkpoint.pending", "DAMAGED", "saved-CURRENT"].contains(&&*name)
             {
                 // These can be opened for writing. One that is unreadable stays as a truncated file.
                 match fs::copy(source_path, &path) {

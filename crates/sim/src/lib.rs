@@ -16,6 +16,8 @@ mod repairs;
 mod scale;
 mod scenario;
 mod simulation;
+#[cfg(test)]
+mod sole_voter_tests;
 mod topology;
 mod workloads;
 mod world;

@@ -43,6 +43,8 @@ pub trait FileSystem: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<(u64, u64)>>;
     /// Opens a file, and creates it if it is absent.
     fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>>;
+    /// Likewise for the file that records how far the log was synced. It has no number, and is not listed.
+    fn open_position_file(&self) -> io::Result<Box<dyn File>>;
     /// Removes a file if it exists.
     fn remove_file(&self, file_number: u64) -> io::Result<()>;
     /// Removes the damaged store that the current one has replaced, if it was kept.

@@ -26,6 +26,7 @@ mod salvage_sources;
 mod security;
 mod shards;
 mod slow_node;
+mod sole_voter;
 mod stored_data;
 mod switches;
 mod wall_clock;

@@ -292,6 +292,10 @@ impl Replica {
             }
             raft_log.stable_entries(last.index, last.term);
             context.pending_syncs.push_back(PendingSync { sequence, group_id, last });
+            // No entry is proposed before the configuration under which it commits is applied.
+            if self.core.get_configuration().has_quorum(|id| id == self.core.id) {
+                context.storage.mark_record_unreplicated();
+            }
         }
         if has_vote_changed {
             self.core.term_sequence = sequence;

@@ -168,25 +168,37 @@ fn test_truncated_manifest_on_a_full_disk_costs_nothing_once_there_is_space() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 24")]
-fn test_missing_table_on_a_full_disk_costs_less_than_the_store() {
+fn test_missing_table_on_a_full_disk_is_repaired_by_replacing_the_store() {
     let fixture = Fixture::new();
     fs::remove_file(fixture.get_newest_table()).unwrap();
-    assert!(!is_damaged_without_table_space(&fixture), "known issue 24: the node replaces its store");
+    assert!(is_damaged_without_table_space(&fixture));
+    fixture.assert_store_is_refilled();
 }
 
 #[test]
-#[should_panic(expected = "known issue 54")]
-fn test_missing_table_beyond_the_key_budget_loses_only_its_keys() {
-    let fixture = Fixture::new();
+fn test_missing_table_beyond_the_key_budget_is_repaired_by_key_ranges() {
+    let mut fixture = Fixture::new();
     let mut opened = fixture.open_storage().unwrap();
-    (0..150_000u32).for_each(|number| opened.storage.put(SPACES[1], &number.to_be_bytes(), &[]));
+    for key in (0..150_000u32).map(u32::to_be_bytes) {
+        opened.storage.put(SPACES[1], &key, &[]);
+        fixture.expected.insert((SPACES[1], Key::copy_from_slice(&key)), Vec::new());
+    }
     complete_checkpoint(&mut opened);
     drop(opened);
     // The close can have interrupted a compaction, whose unfinished output has no metadata file.
     let path = fixture.list_files(".metadata").into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
     fs::remove_file(path.with_extension("sst")).unwrap();
     let ranges = fixture.open_storage().unwrap().storage.take_damaged_ranges();
-    assert!(!ranges.is_empty());
-    assert!(ranges.iter().all(|range| range.keys.is_some()), "known issue 54: whole key ranges are lost");
+    assert!(ranges.iter().any(|range| range.keys.is_none()));
+    wait_until(&mut fixture.open_storage().unwrap(), |opened| {
+        let storage = &mut opened.storage;
+        fixture.repair_ranges(storage);
+        let damaged_read_count = storage.get_damaged_read_count();
+        fixture.expected.iter().all(|((space, key), expected)| {
+            let value = storage.get_uncached(*space, key);
+            let is_readable = storage.get_damaged_read_count() == damaged_read_count;
+            assert!(!is_readable || value.as_deref() == Some(&expected[..]), "key={key:?} has value={value:?}");
+            is_readable
+        })
+    });
 }

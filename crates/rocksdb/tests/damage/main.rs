@@ -170,6 +170,16 @@ impl Fixture {
         key_count
     }
 
+    /// Does what a node does with a store that does not open: replaces it with an empty one, and copies every key.
+    fn assert_store_is_refilled(&self) {
+        let path = self.directory.path();
+        assert!(can_replace_store(path).unwrap());
+        fs::rename(path.join("store"), path.join("damaged")).unwrap();
+        let mut opened = self.open_storage().unwrap();
+        assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
+        assert_eq!(self.repair_until_readable(&mut opened), self.expected.len());
+    }
+
     /// Repairs the reported ranges until every read succeeds. Returns the number of keys that it has written anew.
     fn repair_until_readable(&self, opened: &mut Opened) -> usize {
         let mut key_count = 0;

@@ -57,6 +57,10 @@ impl Volume {
         self.disks.iter().filter(|disk| disk.scrub_engine()).count() > 0
     }
 
+    pub fn erase_last_log_frames(&self) {
+        self.disks.iter().for_each(MemoryDisk::erase_last_log_frame);
+    }
+
     pub fn lose_power(&self) {
         self.disks.iter().for_each(MemoryDisk::lose_power);
     }

@@ -2,16 +2,18 @@
 //!
 //! Invariant: a frame is synced before the next one is written, and never shares a block with another. Only the last
 //! frame can therefore be torn, and an invalid frame that has a valid successor is damage. An empty frame follows the last
-//! records within two ticks, so that they have one.
+//! records within two ticks, so that they have one. Records without another copy are covered at once, by the position file.
 
 mod frame;
 mod pool;
+mod position_file;
 mod reader;
 mod recovery;
 mod worker;
 
 pub use frame::{AlignedBuffer, correct_bit};
 pub(crate) use pool::SegmentPool;
+pub(crate) use position_file::PositionFile;
 pub(crate) use recovery::recover_log;
 pub(crate) use worker::LogProgress;
 pub use worker::{LogJob, LogWorker};

@@ -1,10 +1,10 @@
 //! Reads the log from a checkpoint's position to its end.
 //!
 //! The next frame is either at the start of some segment or directly after the previous frame; the previous frame's
-//! checksum identifies it. Where the chain ends, a header with a higher number or the restart marker proves that the
-//! missing frame had been synced, which is damage, and so is an unreadable block in its position. Otherwise
-//! the missing frame is a torn tail. Either verdict takes two
-//! reads. A damaged frame is corrected if its parity or its checksums locate the damage.
+//! checksum identifies it. Where the chain ends, a header with a higher number, the position file or the restart marker
+//! proves that the missing frame had been synced, which is damage, and so is an unreadable block in its position.
+//! Otherwise the missing frame is a torn tail. Either verdict takes two reads.
+//! A damaged frame is corrected if its parity or its checksums locate the damage.
 //!
 //! A damaged log continues in a new segment, with a number above those of all frames after the damage.
 
@@ -73,12 +73,14 @@ fn assemble_batch(header: &FrameHeader, payload: Bytes, batch_parts: &mut Vec<By
     Ok(records)
 }
 
-/// Reads the log after `checkpoint`, and hands every file that it does not need to `pool`.
+/// Reads the log after `checkpoint`, and hands every file that it does not need to `pool`. The frames below
+/// `proven_frame_number` are known to have been synced.
 pub(crate) fn recover_log(
     pool: &SegmentPool,
     files: BTreeMap<u64, u64>,
     checkpoint: &CheckpointMetadata,
     marked_frame: Option<MarkedFrame>,
+    proven_frame_number: u64,
 ) -> Result<RecoveredLog, OpenError> {
     let mut reader = LogReader::new(pool, checkpoint.disk_identity, files.clone());
     let mut log = RecoveredLog {
@@ -107,7 +109,8 @@ pub(crate) fn recover_log(
         }
         let successors = reader.find_successors(&log.end)?;
         let synced_end = match (successors.last_key_value(), marked_frame) {
-            (Some((last_number, _)), _) => last_number + 1,
+            (Some((last_number, _)), _) => proven_frame_number.max(last_number + 1),
+            (None, _) if proven_frame_number > log.end.frame_number => proven_frame_number,
             (None, Some(frame)) if frame.is_empty && frame.next_frame_number == log.end.frame_number + 1 => {
                 // Its loss costs only a rejoin.
                 let Some(frame) = reader.read_next_frame(log.end, Correction::BlockOrBit)? else { break };

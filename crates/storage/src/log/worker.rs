@@ -8,7 +8,7 @@ use std::{io, mem};
 
 use super::frame::{AlignedBuffer, FrameHeader, HEADER_BYTES};
 use super::pool::{describe_error, describe_sync_error};
-use super::{LogPosition, MAX_RECORD_BYTES, Segment, SegmentPool};
+use super::{LogPosition, MAX_RECORD_BYTES, PositionFile, Segment, SegmentPool};
 use crate::marker::RestartMarker;
 use crate::storage::EventKind;
 use crate::{BLOCK_BYTES, CheckpointId, File, LogSequence, StorageError, StorageEvent};
@@ -19,6 +19,8 @@ pub struct LogJob {
     /// Records, each preceded by its length.
     pub(crate) data: Vec<u8>,
     pub(crate) last_sequence: LogSequence,
+    /// The last record that no other log will hold before it is acknowledged.
+    pub(crate) unreplicated_sequence: LogSequence,
     pub(crate) should_write_marker: bool,
     /// The last checkpoint that the engine holds durably.
     pub(crate) checkpoint_id: CheckpointId,
@@ -57,6 +59,7 @@ pub(crate) struct LogProgress {
 pub struct LogWorker {
     pool: Arc<SegmentPool>,
     marker: RestartMarker,
+    position_file: PositionFile,
     nonce: u64,
     segments: VecDeque<Segment>,
     /// The file of the last segment. A process never appends to a segment of an earlier process.
@@ -70,6 +73,7 @@ impl LogWorker {
     pub(crate) fn new(
         pool: Arc<SegmentPool>,
         marker: RestartMarker,
+        position_file: PositionFile,
         segments: VecDeque<Segment>,
         position: LogPosition,
     ) -> Self {
@@ -78,6 +82,7 @@ impl LogWorker {
         Self {
             pool,
             marker,
+            position_file,
             nonce,
             segments,
             file: None,
@@ -145,6 +150,10 @@ impl LogWorker {
             if remaining.is_empty() {
                 break;
             }
+        }
+        if job.unreplicated_sequence > self.progress.position.sequence {
+            self.position_file.write_record(self.progress.position.frame_number)?;
+            self.progress.sync_count += 1;
         }
         self.progress.position.sequence = job.last_sequence;
         if job.should_write_marker {

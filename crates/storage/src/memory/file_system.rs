@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use super::MemoryDisk;
@@ -9,6 +10,8 @@ use crate::{BLOCK_BYTES, DiskUsage, File, FileSystem};
 
 /// The unit that a device writes atomically.
 const SECTOR_BYTES: usize = 512;
+/// No segment has this number.
+const POSITION_FILE_NUMBER: u64 = 0;
 
 type Block = Arc<[u8]>;
 
@@ -56,6 +59,10 @@ impl MemoryFile {
         damaged_count
     }
 
+    pub fn erase_blocks(&mut self, indexes: Range<usize>) {
+        self.blocks.iter_mut().take(indexes.end).skip(indexes.start).for_each(|block| *block = ZERO_BLOCK.clone());
+    }
+
     pub fn flip_bit(&mut self, rng: &mut fastrand::Rng) {
         if let Some(index) = rng.choice(0..self.blocks.len()) {
             // Half of the flips hit the start of the block, where a frame header can be.
@@ -76,12 +83,23 @@ impl MemoryFile {
 
 impl FileSystem for MemoryDisk {
     fn list_files(&self) -> io::Result<Vec<(u64, u64)>> {
-        Ok(self.0.lock().image.files.iter().map(|(number, file)| (*number, file.get_size_bytes())).collect())
+        Ok(self
+            .0
+            .lock()
+            .image
+            .files
+            .range(POSITION_FILE_NUMBER + 1..)
+            .map(|(number, file)| (*number, file.get_size_bytes()))
+            .collect())
     }
 
     fn open_file(&self, file_number: u64) -> io::Result<Box<dyn File>> {
         self.0.lock().image.files.entry(file_number).or_default();
         Ok(Box::new(FileHandle { disk: self.clone(), file_number }))
+    }
+
+    fn open_position_file(&self) -> io::Result<Box<dyn File>> {
+        self.open_file(POSITION_FILE_NUMBER)
     }
 
     fn remove_file(&self, file_number: u64) -> io::Result<()> {
@@ -155,6 +173,10 @@ impl File for FileHandle {
             let block = if *block == **ZERO_BLOCK { ZERO_BLOCK.clone() } else { block.into() };
             let previous = std::mem::replace(&mut file.blocks[index], block);
             file.previous_blocks.entry(index).or_insert(previous);
+        }
+        if self.file_number != POSITION_FILE_NUMBER && !data.starts_with(&ZERO_BLOCK) {
+            let start = offset as usize / BLOCK_BYTES;
+            state.image.last_frame = (self.file_number, start..start + data.len() / BLOCK_BYTES);
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod file_system;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use damage::DamageReports;
@@ -22,6 +23,8 @@ use crate::{BackgroundStatistics, Disk, MarkerStore};
 #[derive(Clone, Default)]
 pub struct DiskImage {
     files: BTreeMap<u64, MemoryFile>,
+    /// The file number and the block indexes of the last frame that was written.
+    last_frame: (u64, Range<usize>),
     engine: Arc<EngineContents>,
 }
 
@@ -167,6 +170,15 @@ impl MemoryDisk {
     /// Returns their number.
     pub fn damage_log_contents(&self, pattern: &[u8]) -> usize {
         self.0.lock().image.files.values_mut().map(|file| file.damage_contents(pattern)).sum()
+    }
+
+    /// Replaces every block of the last written frame with zeros. The process must be stopped.
+    pub fn erase_last_log_frame(&self) {
+        let image = &mut self.0.lock().image;
+        let (file_number, block_indexes) = image.last_frame.clone();
+        if let Some(file) = image.files.get_mut(&file_number) {
+            file.erase_blocks(block_indexes);
+        }
     }
 
     /// Inverts one bit of the log's files, or two in each of two blocks. They can be in a block that recovery does not need.

@@ -123,6 +123,12 @@ impl Storage {
         self.next_batch.last_sequence
     }
 
+    /// Declares that the last appended record can be acknowledged without a copy in any other log. Its batch takes a
+    /// second sync, after which recovery reports its loss as damage, and never takes it for a torn write.
+    pub fn mark_record_unreplicated(&mut self) {
+        self.next_batch.unreplicated_sequence = self.next_batch.last_sequence;
+    }
+
     /// Returns the sequence of the last appended record.
     pub fn get_appended_sequence(&self) -> LogSequence {
         self.next_batch.last_sequence

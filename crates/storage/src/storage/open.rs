@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::WorkerState;
 use crate::cache::ItemCache;
 use crate::checkpoint::CheckpointMetadata;
-use crate::log::{SegmentPool, recover_log};
+use crate::log::{PositionFile, SegmentPool, recover_log};
 use crate::marker::RestartMarker;
 use crate::store::Layers;
 use crate::{
@@ -87,7 +87,8 @@ impl Storage {
         let pool = Arc::new(SegmentPool::new(file_system, &config));
         let mut marker = RestartMarker { store: marker, disk_identity };
         let marked_frame = marker.read_marked_frame()?;
-        let mut log = recover_log(&pool, files, &checkpoint, marked_frame)?;
+        let position_file = PositionFile::open(&*pool.file_system, disk_identity)?;
+        let mut log = recover_log(&pool, files, &checkpoint, marked_frame, position_file.get_next_frame_number())?;
         let is_truncated = log.damage.is_some();
         let summary = match (log.damage, summarize) {
             (None, _) => Vec::new(),
@@ -101,10 +102,11 @@ impl Storage {
             tracing::warn!("the log lacks frames that this machine has synced, so it is damaged or an old copy");
         }
 
-        let mut log_worker = LogWorker::new(Arc::clone(&pool), marker, log.segments, log.end);
+        let mut log_worker = LogWorker::new(Arc::clone(&pool), marker, position_file, log.segments, log.end);
         let mut next_batch = LogJob {
             data: Vec::new(),
             last_sequence: log.end.sequence,
+            unreplicated_sequence: Default::default(),
             should_write_marker: is_current,
             checkpoint_id: checkpoint.id,
             first_needed_frame_number: checkpoint.position.frame_number,

@@ -113,13 +113,74 @@ fn test_one_empty_frame_shows_after_a_reboot_that_a_destroyed_frame_was_synced()
     assert!(is_reported_as_damaged(&disk));
 }
 
+fn append_unreplicated_record(opened: &mut Opened, record: &[u8]) {
+    opened.storage.append_record(|output| output.extend_from_slice(record));
+    opened.storage.mark_record_unreplicated();
+    opened.run_jobs();
+}
+
+/// Returns a disk that lost power right after the sync of the last of [`RECORDS`].
+fn write_unreplicated_records() -> MemoryDisk {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    RECORDS.iter().for_each(|record| append_unreplicated_record(&mut opened, record));
+    disk.lose_power();
+    disk
+}
+
 #[test]
-#[should_panic(expected = "known issue 11")]
-fn test_frame_that_is_destroyed_right_after_its_sync_and_a_reboot_is_reported() {
-    let (disk, _) = write_records(1);
-    disk.reboot();
-    damage_frame(&disk, RECORDS[2], |frame| frame.fill(0));
-    assert!(is_reported_as_damaged(&disk), "known issue 11: the frame passes for a torn write");
+fn test_unreplicated_frame_that_is_destroyed_right_after_its_sync_and_a_reboot_is_reported() {
+    let faults: [fn(&MemoryDisk); 3] = [
+        MemoryDisk::erase_last_log_frame,
+        |disk| RECORDS[1..].iter().for_each(|record| damage_frame(disk, record, |frame| frame.fill(0xab))),
+        |disk| disk.list_files().unwrap().into_iter().for_each(|(number, _)| disk.remove_file(number).unwrap()),
+    ];
+    for (inject_fault, intact_count) in faults.into_iter().zip([2, 1, 0]) {
+        let disk = write_unreplicated_records();
+        inject_fault(&disk);
+        assert!(is_reported_as_damaged(&disk), "intact_count={intact_count}");
+        let summarize = |_: &[_]| vec!["summary".into()];
+        Storage::open_with_truncation(disk.create_disk(), create_config(), summarize).unwrap();
+        assert_eq!(open_storage(&disk).recovery.records, [&RECORDS[..intact_count], &[b"summary"]].concat());
+    }
+}
+
+#[test]
+fn test_power_loss_at_any_step_of_an_unreplicated_write_is_no_damage() {
+    for (seed, operation_count) in (0..50).flat_map(|seed| (0..7).map(move |count| (seed, count))) {
+        let disk = MemoryDisk::new(seed);
+        let mut opened = open_storage(&disk);
+        append_unreplicated_record(&mut opened, RECORDS[0]);
+        disk.fail_after(operation_count);
+        append_unreplicated_record(&mut opened, RECORDS[1]);
+        disk.lose_power();
+        let record_count = open_storage(&disk).recovery.records.len() as u64;
+        assert!(
+            record_count >= opened.storage.get_synced_sequence().0,
+            "seed={seed}, operation_count={operation_count}"
+        );
+    }
+}
+
+#[test]
+fn test_destroyed_position_file_loses_no_record_and_is_rewritten() {
+    let disk = write_unreplicated_records();
+    disk.open_position_file().unwrap().write_at(0, &[0xab; BLOCK_BYTES]).unwrap();
+    let mut opened = open_storage(&disk);
+    assert_eq!(opened.recovery.records, RECORDS);
+    append_unreplicated_record(&mut opened, b"later record");
+    disk.erase_last_log_frame();
+    assert!(is_reported_as_damaged(&disk));
+}
+
+#[test]
+fn test_only_a_batch_with_an_unreplicated_record_takes_a_second_sync() {
+    let (_, mut opened) = write_records(1);
+    let sync_count = opened.storage.get_statistics().sync_count;
+    append_unreplicated_record(&mut opened, b"unreplicated record");
+    assert_eq!(opened.storage.get_statistics().sync_count, sync_count + 2);
+    sync_record(&mut opened, b"replicated record");
+    assert_eq!(opened.storage.get_statistics().sync_count, sync_count + 3);
 }
 
 #[test]
@@ -133,12 +194,14 @@ fn test_destroyed_empty_last_frame_is_no_damage() {
     assert!(recovery.records == RECORDS && !recovery.is_current);
 }
 
+/// The later records can depend on the destroyed ones, so they must not be replayed.
 #[test]
-#[should_panic(expected = "known issue 11")]
-fn test_intact_record_after_a_destroyed_frame_is_recovered() {
+fn test_intact_records_after_a_destroyed_frame_are_replaced_with_their_summary() {
     let (disk, _) = write_records(1);
     damage_frame(&disk, RECORDS[1], |frame| frame.fill(0));
-    let opened = Storage::open_with_truncation(disk.create_disk(), create_config(), |_| Vec::new()).unwrap();
-    let is_recovered = opened.recovery.records.iter().any(|record| record == RECORDS[2]);
-    assert!(is_recovered, "known issue 11: the log is truncated at the destroyed frame");
+    let opened = Storage::open_with_truncation(disk.create_disk(), create_config(), |later_records| {
+        assert_eq!(later_records, &RECORDS[2..]);
+        vec!["summary".into()]
+    });
+    assert_eq!(opened.unwrap().recovery.records, [RECORDS[0], b"summary"]);
 }
