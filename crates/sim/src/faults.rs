@@ -365,6 +365,8 @@ impl Injection {
             simulation.sleep_until(self.isolate_other_machine(lag)).await;
             isolation_end = self.isolate_other_machine(self.duration + outage);
         }
+        // A new group has only one copy of its log.
+        let is_settled = simulation.is_placement_settled();
         {
             let mut world = simulation.get_world();
             world.stop_process(index, termination);
@@ -374,6 +376,7 @@ impl Injection {
             match (fault, machine.backup.take()) {
                 _ if let Some(disk) = original_disk => machine.disk = disk,
                 (Fault::LoseStore, _) => shard_disk.lose_engine(),
+                (Fault::CorruptLog, _) if is_settled && self.rng.u8(..3) == 0 => machine.disk.erase_last_log_frames(),
                 (Fault::CorruptLog, _) => (0..self.rng.u8(1..20)).for_each(|_| shard_disk.flip_log_bit()),
                 (Fault::RestoreOldDisk, Some(backup)) => {
                     machine.disk.restore_image(&backup);
