@@ -170,7 +170,8 @@ impl Storage {
     /// Deletes every key in `range`, at a cost that does not depend on the checkpointed keys.
     pub fn delete_range(&mut self, space: SpaceId, range: &KeyRange) {
         if !range.is_empty() {
-            self.deleted_bytes += self.engine.estimate_size_bytes((space, &range.start), (space, &range.end));
+            let size_bytes = self.engine.estimate_size_bytes((space, &range.start), (space, &range.end));
+            self.checkpointer.add_deleted_bytes(size_bytes);
         }
         self.cache.delete_range(space, range);
         self.layers.active.delete_range(space, range);
@@ -179,7 +180,7 @@ impl Storage {
     /// Deletes every key of `spaces`. They can be written again afterwards.
     pub fn drop_spaces(&mut self, spaces: Range<SpaceId>) {
         if !spaces.is_empty() {
-            self.deleted_bytes += self.estimate_disk_bytes(&spaces);
+            self.checkpointer.add_deleted_bytes(self.estimate_disk_bytes(&spaces));
         }
         self.cache.drop_spaces(&spaces);
         self.layers.active.drop_spaces(spaces);
@@ -206,6 +207,6 @@ impl Storage {
             damaged_read_count: 0.into(),
             max_step_work: self.layers.max_step_work,
         };
-        StoreSnapshot { layers, spaces, released_buffers: Arc::clone(&self.released_buffers) }
+        StoreSnapshot { layers, spaces, released_buffers: Arc::clone(self.maintenance.get_released_buffers()) }
     }
 }

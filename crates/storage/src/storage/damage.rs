@@ -71,12 +71,11 @@ impl Storage {
 
     /// Frees the space of the damaged store that this one has replaced, if there is one. Only the first call acts.
     pub fn remove_replaced_store(&mut self) {
-        self.is_store_removal_due.get_or_insert(true);
+        self.maintenance.request_store_removal();
     }
 
     /// Makes [`Self::needs_checkpoint`] true until the next checkpoint begins, and returns that checkpoint's id.
     pub fn request_checkpoint(&mut self) -> CheckpointId {
-        self.is_checkpoint_requested = true;
-        CheckpointId(self.next_batch.checkpoint_id.0 + 1 + u64::from(self.is_checkpoint_running()))
+        self.checkpointer.request_checkpoint()
     }
 }

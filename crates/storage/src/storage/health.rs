@@ -1,10 +1,7 @@
 //! Back-pressure and statistics.
 
-use crate::config::compute_usual_buffer_bytes;
 use crate::{BackgroundStatistics, ScanPriority, Storage, StorageError};
 
-/// The item cache keeps this fraction of its capacity, since a prefetched value must stay until its request runs.
-const MIN_CACHE_DIVISOR: u64 = 16;
 /// Bulk reads and writes proceed in one of this many ticks even if the disk stays busy.
 const BUSY_DISK_TICK_PERIOD: u64 = 6;
 /// With more unfinished prefetches at a tick, requests queue for the disk or for a CPU, and bulk work yields.
@@ -96,18 +93,18 @@ impl Storage {
         StorageHealth {
             is_full: self.is_below_disk_reserve()
                 || self.engine_status.lacks_descriptors
-                || self.log_worker.is_out_of_space
-                || self.checkpoint_worker.is_out_of_space
-                || self.maintenance_worker.is_out_of_space,
+                || self.log_writer.is_out_of_space()
+                || self.checkpointer.is_out_of_space()
+                || self.maintenance.is_out_of_space(),
             is_backlogged: self.is_checkpoint_behind() || self.is_log_behind() || self.engine_status.is_backlogged,
-            is_log_blocked: self.log_worker.is_out_of_space,
+            is_log_blocked: self.log_writer.is_out_of_space(),
         }
     }
 
     /// Returns for how many ticks a checkpoint or compaction that causes a backlog has made no progress.
     pub fn count_stalled_write_ticks(&self) -> u32 {
         let stalls = [
-            (self.checkpoint_worker.is_busy, self.is_checkpoint_behind(), self.stalled_checkpoint_tick_count),
+            (self.checkpointer.is_writing(), self.is_checkpoint_behind(), self.checkpointer.get_stalled_tick_count()),
             // On a full disk, compaction waits for deletions.
             (
                 !self.get_health().is_full,
@@ -127,16 +124,16 @@ impl Storage {
         let exceeds_limit = |size_bytes: u64, threshold_bytes: u64, factor: u64| {
             size_bytes.saturating_sub(self.config.max_unsynced_bytes) > threshold_bytes.saturating_mul(factor)
         };
-        self.checkpoint_worker.is_busy
-            && !self.checkpoint_worker.is_out_of_space
+        self.checkpointer.is_writing()
+            && !self.checkpointer.is_out_of_space()
             && (exceeds_limit(self.layers.active.get_size_bytes() as u64, self.config.write_buffer_bytes, 2)
-                || exceeds_limit(self.uncheckpointed_log_bytes, self.config.checkpoint_log_bytes, 3))
+                || exceeds_limit(self.checkpointer.get_backlog().log_bytes, self.config.checkpoint_log_bytes, 3))
     }
 
     /// Returns whether bulk writes should wait, so that they do not cause the backlog at which client writes are shed.
     pub fn is_near_backlog(&self) -> bool {
         let is_buffer_filling = self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes / 4 * 3;
-        (self.pending_checkpoint.is_some() && is_buffer_filling)
+        (self.checkpointer.is_running() && is_buffer_filling)
             || self.engine_status.is_near_backlog
             || self.should_yield(ScanPriority::Snapshot)
     }
@@ -151,20 +148,20 @@ impl Storage {
             ScanPriority::Snapshot => self.prefetches.sampled_job_count > MAX_PREFETCH_COUNT_BESIDE_SNAPSHOT,
             ScanPriority::Urgent => false,
         };
-        is_busy && !self.uncheckpointed_tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
+        is_busy && !self.checkpointer.get_backlog().tick_count.is_multiple_of(BUSY_DISK_TICK_PERIOD)
     }
 
     /// Returns the counters and current sizes. Disk figures are as of the last tick.
     pub fn get_statistics(&self) -> StorageStatistics {
         StorageStatistics {
-            sync_count: self.log_progress.sync_count,
-            log_written_bytes: self.log_progress.written_bytes,
+            sync_count: self.log_writer.get_progress().sync_count,
+            log_written_bytes: self.log_writer.get_progress().written_bytes,
             scrubbed_bytes: self.engine_status.scrubbed_bytes,
             log_sync_microseconds: self.pool.file_system.get_busy_microseconds(),
             background: self.engine_status.background,
             cache_bytes: self.cache.get_size_bytes() as u64,
-            reserved_cache_bytes: self.reserved_cache_bytes + self.task_bytes,
-            task_bytes: self.task_bytes,
+            reserved_cache_bytes: self.memory_budget.get_reserved_bytes() + self.memory_budget.get_task_bytes(),
+            task_bytes: self.memory_budget.get_task_bytes(),
             write_buffer_bytes: self.measure_write_buffers(),
             used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
             free_disk_bytes: self.disk_usage.free_bytes,
@@ -175,23 +172,23 @@ impl Storage {
 
     /// Makes the item cache smaller by `size_bytes`, from the next tick on.
     pub fn set_reserved_cache_bytes(&mut self, size_bytes: u64) {
-        self.reserved_cache_bytes = size_bytes;
+        self.memory_budget.set_reserved_bytes(size_bytes);
     }
 
     /// Like [`Self::set_reserved_cache_bytes`], for the Raft entries in memory.
     pub fn set_raft_log_bytes(&mut self, size_bytes: u64) {
-        self.raft_log_bytes = size_bytes;
+        self.memory_budget.set_raft_log_bytes(size_bytes);
     }
 
     /// Like [`Self::set_reserved_cache_bytes`], for the tasks of a job, and at once.
     pub fn set_task_bytes(&mut self, size_bytes: u64) {
-        self.task_bytes = size_bytes;
+        self.memory_budget.set_task_bytes(size_bytes);
         self.resize_cache();
     }
 
     /// Returns by how much the item cache can shrink at most.
     pub fn get_reservable_cache_bytes(&self) -> u64 {
-        self.config.cache_bytes - self.config.cache_bytes / MIN_CACHE_DIVISOR
+        self.memory_budget.get_reservable_bytes()
     }
 
     pub(super) fn refresh_status(&mut self) {
@@ -206,13 +203,9 @@ impl Storage {
     }
 
     fn resize_cache(&mut self) {
-        let usual_buffer_bytes = compute_usual_buffer_bytes(self.config.write_buffer_bytes);
-        let excess_buffer_bytes = self.measure_write_buffers().saturating_sub(usual_buffer_bytes);
         let engine_bytes = self.engine_status.memory_bytes + self.layers.copies.sum_bytes() as u64;
-        let taken_bytes =
-            excess_buffer_bytes + engine_bytes + self.reserved_cache_bytes + self.raft_log_bytes + self.task_bytes;
-        let min_cache_bytes = self.config.cache_bytes / MIN_CACHE_DIVISOR;
-        self.cache.set_capacity(self.config.cache_bytes.saturating_sub(taken_bytes).max(min_cache_bytes) as usize);
+        self.cache
+            .set_capacity(self.memory_budget.compute_cache_bytes(self.measure_write_buffers(), engine_bytes) as usize);
     }
 
     pub(super) fn sample_waits(&mut self) {
@@ -224,13 +217,13 @@ impl Storage {
     }
 
     fn is_log_behind(&self) -> bool {
-        (self.next_batch.data.len() + self.in_flight_bytes) as u64 > self.config.max_unsynced_bytes
+        self.log_writer.get_unsynced_bytes() > self.config.max_unsynced_bytes
     }
 
     fn is_checkpoint_behind(&self) -> bool {
-        self.pending_checkpoint.is_some()
+        self.checkpointer.is_running()
             && (self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes.saturating_mul(5) / 4
-                || self.uncheckpointed_log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2))
+                || self.checkpointer.get_backlog().log_bytes > self.config.checkpoint_log_bytes.saturating_mul(2))
     }
 
     fn measure_write_buffers(&self) -> u64 {

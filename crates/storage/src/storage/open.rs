@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::WorkerState;
+use super::{Checkpointer, LogWriter, Maintenance, MemoryBudget};
 use crate::cache::ItemCache;
 use crate::checkpoint::CheckpointMetadata;
 use crate::log::{PositionFile, SegmentPool, recover_log};
@@ -133,32 +133,13 @@ impl Storage {
             },
             cache: ItemCache::new(config.cache_bytes as usize, disk_identity),
             prefetches: Default::default(),
+            log_writer: LogWriter::new(next_batch, log_progress, !log.records.is_empty()),
+            checkpointer: Checkpointer::new(&checkpoint, log.size_bytes),
+            maintenance: Maintenance::default(),
+            memory_budget: MemoryBudget::new(&config),
             config,
             engine,
             pool,
-            next_batch,
-            is_batch_required: false,
-            tail_tick_count: (!log.records.is_empty()).then_some(0),
-            spare_buffer: Vec::new(),
-            in_flight_bytes: 0,
-            log_progress,
-            log_worker: WorkerState::default(),
-            disk_identity,
-            pending_checkpoint: None,
-            durable_checkpoint: checkpoint.id,
-            uncheckpointed_log_bytes: log.size_bytes,
-            uncheckpointed_tick_count: 0,
-            deleted_bytes: 0,
-            reserved_cache_bytes: 0,
-            task_bytes: 0,
-            raft_log_bytes: 0,
-            released_buffers: Arc::default(),
-            checkpoint_worker: WorkerState::default(),
-            stalled_checkpoint_tick_count: 0,
-            maintenance_worker: WorkerState::default(),
-            is_checkpoint_awaited: false,
-            is_checkpoint_requested: false,
-            is_store_removal_due: None,
             disk_usage: Default::default(),
             engine_status: Default::default(),
             counters: StorageStatistics {
