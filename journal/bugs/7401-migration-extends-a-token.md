@@ -19,3 +19,4 @@ An import also skipped a token that the group still had from an earlier stay, al
 **Cost.** A token now ends after exactly 620 s of its group's time, where it had up to a minute more.
 
 **Tests.** `test_migration_neither_shortens_nor_extends_the_lifetime_of_a_token` and `test_new_leader_does_not_revive_a_token_that_is_being_reused`.
+Their first set-up passed without the fix: it committed the newer token after the migration, when the imported segment was already closed.

@@ -32,4 +32,5 @@ It would also keep an idle node polling. The kernel's time of establishment is a
 
 ## Cost
 
-Each thread with an open connection wakes about 250 times a second. A new call within 5 ms of a cancellation gets a retryable error, as it did within a kernel tick of 4 ms.
+Each thread with an open connection wakes about 250 times a second. An idle node of one thread with one connection took 1.6% of a core in a development build, against 0.9% in the release build of 7d50ad21.
+Throughput was not measured. A new call within 5 ms of a cancellation gets a retryable error, as it did within a kernel tick of 4 ms.

@@ -264,7 +264,7 @@ fn test_time_without_a_leader_does_not_count_towards_the_lifetime_of_a_token() {
     assert!(matches!(reuse_token(&mut cluster), Some(Vote::Yes(_))));
 }
 
-/// Returns a cluster whose token is 561 s old and has just migrated, and the token's attempt. A new token follows it in the log.
+/// Returns a cluster whose token is 561 s old and has just migrated, and the token's attempt. A new token shares its segment.
 fn create_cluster_with_migrated_token() -> (Cluster, AttemptId) {
     let mut cluster = Cluster::new();
     let ledger_key = create_ledger_key("token");
@@ -272,14 +272,12 @@ fn create_cluster_with_migrated_token() -> (Cluster, AttemptId) {
     prepare_token(&mut cluster, attempt, 1, 1);
     cluster.commit_key(attempt, &ledger_key);
     cluster.advance_time(Duration::from_secs(560));
-    cluster.start_migration(&ledger_key);
-    cluster.run_for(Duration::from_secs(1));
-    assert_eq!(cluster.find_owner(&ledger_key), OTHER);
-    let mut other_keys = (0..).map(|index| create_ledger_key(&format!("other-{index}")));
-    let other_key = other_keys.find(|key| cluster.find_owner(key) == OTHER).unwrap();
-    let other_attempt = cluster.issue_attempt_id();
+    let (other_key, other_attempt) = (create_ledger_key("other"), cluster.issue_attempt_id());
     assert!(matches!(prepare_ledger_key(&mut cluster, other_key.clone(), other_attempt, 1, 1), Some(Vote::Yes(_))));
     cluster.commit_key(other_attempt, &other_key);
+    cluster.start_migration(&ledger_key);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!([ledger_key, other_key].map(|key| cluster.find_owner(&key)), [OTHER; 2]);
     (cluster, attempt)
 }
 
