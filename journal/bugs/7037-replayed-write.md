@@ -42,8 +42,8 @@ Migrations carry the records, and each write does one more lookup in the filters
 - The records of a deleted table are consulted for 320 s only, so a later replay applies to a new table of that name.
 - A node whose clock is over 20 s behind both the client's and that of the first gateway accepts the signature for longer than the record lasts.
 
-TLS on the API port prevents the capture. It is also the only remedy for a console that is altered in transit, and for a key id that is seen and used to fill the request buffers.
+TLS on the API port prevents the capture, and is now [the default beyond loopback](../decisions/712-tls-by-default.md), so these cases need `--allow-plain-http`. TLS is also the only remedy for a console that is altered in transit, and for a key id that is seen and used to fill the request buffers.
 
 **Tests.** `partition/tests/partition/replays.rs`, `test_record_of_a_request_that_can_be_replayed_outlives_its_signature`, `test_unsigned_header_does_not_replace_a_signed_invocation_id`,
 `test_replay_window_covers_the_validity_of_a_signed_id_without_tls`, `test_resent_request_never_applies_twice` and `test_write_from_a_slow_clock_is_accepted_beside_other_clients`.
-`test_replay_with_another_unsigned_invocation_id_is_the_same_call` is expected to fail.
+`test_replayed_connection_applies_no_write` replays a captured TLS connection. `test_equal_signatures_with_different_unsigned_invocation_ids_are_two_calls` keeps the behaviour that boto3 needs.

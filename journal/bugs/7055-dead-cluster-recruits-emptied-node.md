@@ -41,4 +41,5 @@ If neither cluster has all its leaders and only a minority of the seeds answers,
 
 **Tests.** In `other_clusters.rs`: `test_restarted_nodes_of_a_replaced_cluster_serve_no_request`, which served 4 requests before the fix, and `test_restarted_node_serves_although_its_join_addresses_are_silent`.
 The two later cases are `test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_its_replacement_restarts_too` and `test_restarted_nodes_of_a_replaced_cluster_wait_for_join_addresses_that_answer_late`.
-`test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_cut_off_from_its_replacement` is expected to fail.
+
+The [init token](../decisions/711-one-init-for-each-key.md) now gives a replacement its own keys, so the old nodes can neither admit its nodes nor accept its clients. That entry has the tests, and the case that remains a limit.

@@ -33,6 +33,7 @@ class Database:
         self._coppice = options.coppice
         self._stall_timeout = options.stall_timeout
         self._credentials_file = options.key_directory / "credentials"
+        self._ca_file = options.get_ca_file()
         self._endpoints = options.list_endpoints() + options.list_fallback_endpoints()
         credentials = configparser.ConfigParser(interpolation=None)
         credentials.read_string(self._credentials_file.read_text(encoding="utf-8-sig"))
@@ -59,11 +60,12 @@ class Database:
         """Returns the JSON of a `coppice` command, or None if it fails on the first `endpoint_count` gateways."""
         for endpoint in self._endpoints[:endpoint_count]:
             flags = ["--json", f"--endpoint={endpoint}", f"--credentials-file={self._credentials_file}"]
+            flags.append(f"--ca-file={self._ca_file}")
             result = subprocess.run([self._coppice, *arguments, *flags], capture_output=True, text=True)
             if result.returncode == 0:
                 response: Document = json.loads(result.stdout)
                 return response
-        logging.info("coppice %s failed: %s", arguments[0], result.stderr.strip()[-200:])
+        logging.info("coppice %s failed: %s", arguments[0], result.stderr.strip()[-600:])
         return None
 
     def _send_request(self, endpoint: str, operation: str, parameters: Document) -> subprocess.CompletedProcess[str]:
@@ -71,6 +73,6 @@ class Database:
         configuration = f"user = {json.dumps(self._user)}\ndata-binary = {json.dumps(json.dumps(parameters))}\n"
         command = ["curl", "--silent", "--show-error", "--fail-with-body", "--noproxy", "*", "--config", "-"]
         command += ["--max-time", str(REQUEST_TIMEOUT_SECONDS), "--aws-sigv4", "aws:amz:us-east-1:dynamodb"]
-        command += ["--header", f"X-Amz-Target: DynamoDB_20120810.{operation}"]
+        command += ["--header", f"X-Amz-Target: DynamoDB_20120810.{operation}", "--cacert", str(self._ca_file)]
         command += ["--header", "Content-Type: application/x-amz-json-1.0", endpoint]
         return subprocess.run(command, input=configuration, capture_output=True, text=True)

@@ -88,6 +88,7 @@ class Generator:
             f"--threads={options.generator_threads}",
             f"--round-trip-ms={options.round_trip_ms}",
             f"--credentials-file={options.key_directory / 'credentials'}",
+            f"--ca-file={options.get_ca_file()}",
             f"--cache-directory={options.get_state_directory() / 'slots'}",
             f"--endpoints={','.join(options.list_endpoints())}",
         ]

@@ -1,9 +1,11 @@
 """This machine's nodes, and the counters of the nodes and the kernel."""
 
 import contextlib
+import functools
 import http.client
 import os
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -18,9 +20,19 @@ INTENT_GAUGES = ["max_intent_lifetime_milliseconds", "oldest_intent_milliseconds
 LOG_LINE_COUNT = 20
 
 
-def fetch_text(url: str, path: str, timeout: float) -> str | None:
+@functools.cache
+def create_tls_context(ca_file: Path) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca_file)
+
+
+def fetch_text(url: str, path: str, timeout: float, ca_file: Path) -> str | None:
     """Returns the body of a response with any status, or None if there is no response."""
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=timeout)
+    scheme, _, address = url.partition("://")
+    connection = (
+        http.client.HTTPSConnection(address, timeout=timeout, context=create_tls_context(ca_file))
+        if scheme == "https"
+        else http.client.HTTPConnection(address, timeout=timeout)
+    )
     try:
         connection.request("GET", path)
         return connection.getresponse().read().decode()
@@ -30,9 +42,9 @@ def fetch_text(url: str, path: str, timeout: float) -> str | None:
         connection.close()
 
 
-def fetch_metrics(url: str) -> dict[str, float]:
+def fetch_metrics(url: str, ca_file: Path) -> dict[str, float]:
     """Returns a node's samples other than those of histograms, without their prefix."""
-    lines = (fetch_text(url, "/metrics", METRICS_TIMEOUT_SECONDS) or "").splitlines()
+    lines = (fetch_text(url, "/metrics", METRICS_TIMEOUT_SECONDS, ca_file) or "").splitlines()
     samples = (line.removeprefix("coppice_").rsplit(" ", 1) for line in lines if line.startswith("coppice_"))
     histogram_suffixes = ("_bucket", "_sum", "_count")
     return {name: float(value) for name, value in samples if not name.partition("{")[0].endswith(histogram_suffixes)}
@@ -67,6 +79,7 @@ class LocalNodes:
             "COPPICE": str(options.node_program or options.coppice),
             "NODES_PER_MACHINE": str(len(self._urls)),
             "PORT": str(options.port),
+            "COPPICE_ALLOW_PLAIN_HTTP" if options.allow_plain_http else "COPPICE_TLS": "true",
         }
         if host.startswith("127."):
             variables["LISTEN_HOST"] = host
@@ -120,7 +133,7 @@ class LocalNodes:
         return problems[-LOG_LINE_COUNT:]
 
     def _fetch_node_metrics(self, url: str) -> dict[str, float]:
-        metrics = fetch_metrics(url)
+        metrics = fetch_metrics(url, self._options.get_ca_file())
         self._max_intent_ms = max(self._max_intent_ms, *(metrics.get(name, 0) for name in INTENT_GAUGES))
         return metrics
 

@@ -6,6 +6,7 @@ Start it on every machine with the same flags, except --machine-index. docs/guid
 import json
 import logging
 import shutil
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,17 +22,19 @@ from results import ResultFile
 STARTUP_TIMEOUT_SECONDS = 60
 PROBE_TIMEOUT_SECONDS = 5
 PROBE_THREAD_COUNT = 32
+KEY_LENGTH_WITHOUT_TOKEN = 64
 
 
-def fetch_health(url: str) -> dict[str, object]:
-    health: dict[str, object] = json.loads(fetch_text(url, "/health", PROBE_TIMEOUT_SECONDS) or "{}")
+def fetch_health(options: Options, url: str) -> dict[str, object]:
+    text = fetch_text(url, "/health", PROBE_TIMEOUT_SECONDS, options.get_ca_file())
+    health: dict[str, object] = json.loads(text or "{}")
     return health
 
 
 def wait_for_health(options: Options, field: str, timeout: float) -> None:
     """Returns once `field` is true in the health of this machine's gateway, or after `timeout` seconds."""
     deadline = time.time() + timeout
-    while time.time() < deadline and not fetch_health(options.list_endpoints()[0]).get(field):
+    while time.time() < deadline and not fetch_health(options, options.list_endpoints()[0]).get(field):
         time.sleep(0.5)
 
 
@@ -40,7 +43,7 @@ def wait_for_nodes(options: Options) -> None:
 
     def wait_for_machine(machine_index: int) -> None:
         for url in options.list_node_urls(machine_index):
-            while time.time() < deadline and not fetch_health(url):
+            while time.time() < deadline and not fetch_health(options, url):
                 time.sleep(0.5)
 
     with ThreadPoolExecutor(PROBE_THREAD_COUNT) as executor:
@@ -51,7 +54,7 @@ def bootstrap_cluster(options: Options, database: Database, coordinator: Coordin
     wait_for_nodes(options)
     logging.info("the nodes have started")
     started_at = time.time()
-    while not fetch_health(options.list_endpoints()[0]).get("is_in_cluster"):
+    while not fetch_health(options, options.list_endpoints()[0]).get("is_in_cluster"):
         check_progress(started_at, options.stall_timeout, "coppice init keeps failing")
         # Two nodes that cannot reach each other would bootstrap two clusters.
         database.run_command("init", endpoint_count=1)
@@ -60,20 +63,33 @@ def bootstrap_cluster(options: Options, database: Database, coordinator: Coordin
     coordinator.create_table()
 
 
+def check_init_token(options: Options) -> None:
+    """Exits if `coppice init` would fail until --stall-timeout, because its token is absent or spent."""
+    key_text = (options.key_directory / "cluster.key").read_text(encoding="utf-8-sig").strip()
+    token_path = options.key_directory / "cluster.init-token"
+    is_unspent = token_path.exists() and len(token_path.read_text(encoding="utf-8-sig").split()) == 1
+    if len(key_text) > KEY_LENGTH_WITHOUT_TOKEN and not is_unspent:
+        sys.exit(f"{token_path} is absent or spent; `coppice keygen --no-init-token` writes keys for repeated runs")
+
+
 def run_machine(options: Options) -> bool:
     """Returns whether this machine saw nothing wrong."""
     state_directory = options.get_state_directory()
     if state_directory.exists():
         sys.exit(f"{state_directory} is left from an earlier run; stop its nodes and delete it, or change --name")
+    if options.machine_index == 0:
+        check_init_token(options)
     database = Database(options)
     state_directory.mkdir(parents=True)
+    flags = [f"--cluster-key-file={options.key_directory / 'cluster.key'}", f"--ca-file={options.get_ca_file()}"]
+    subprocess.run([options.coppice, "keygen", "--ca-only", *flags], stdout=subprocess.DEVNULL, check=True)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     coordinator = Coordinator(options, database)
     nodes = LocalNodes(options)
     results = ResultFile(options)
     nodes.start_nodes()
     started_at = time.time()
-    while not fetch_health(options.list_endpoints()[0]):
+    while not fetch_health(options, options.list_endpoints()[0]):
         check_progress(started_at, options.stall_timeout, f"endpoint={options.list_endpoints()[0]} does not answer")
         time.sleep(1)
         if nodes.count_stopped_nodes():

@@ -76,10 +76,10 @@ class Observer:
         own_url = self._options.list_endpoints()[0]
         answered_at, was_degraded = time.time(), False
         while True:
-            if fetch_text(victim_url, "/health", PROBE_TIMEOUT_SECONDS) is not None:
+            if fetch_text(victim_url, "/health", PROBE_TIMEOUT_SECONDS, self._options.get_ca_file()) is not None:
                 answered_at, was_degraded = time.time(), False
                 result.pop("loss_second", None)
-            elif health := fetch_text(own_url, "/health", PROBE_TIMEOUT_SECONDS):
+            elif health := fetch_text(own_url, "/health", PROBE_TIMEOUT_SECONDS, self._options.get_ca_file()):
                 result["loss_second"] = round(answered_at - start_at, 1)
                 is_replicated = json.loads(health).get("is_fully_replicated")
                 if was_degraded and is_replicated and self.describe_cluster().get("under_replicated_group_count") == 0:

@@ -42,6 +42,7 @@ class Options:
     client_count: int
     nodes_per_machine: int
     gateway_only: bool
+    allow_plain_http: bool
     port: int
     coppice: Path
     node_program: Path | None
@@ -86,7 +87,8 @@ class Options:
 
     def list_node_urls(self, machine_index: int) -> list[str]:
         node_count = self.nodes_per_machine if machine_index < self.count_servers() else int(self.gateway_only)
-        return [f"http://{self.get_host(machine_index)}:{self.port + index}" for index in range(node_count)]
+        scheme = "http" if self.allow_plain_http else "https"
+        return [f"{scheme}://{self.get_host(machine_index)}:{self.port + index}" for index in range(node_count)]
 
     def list_endpoints(self) -> list[str]:
         """Returns this machine's nodes, or all nodes if it has none."""
@@ -101,6 +103,9 @@ class Options:
 
     def get_state_directory(self) -> Path:
         return self.data_directory / self.name
+
+    def get_ca_file(self) -> Path:
+        return self.get_state_directory() / "cluster.ca.pem"
 
 
 def parse_phases(text: str) -> list[Phase]:
@@ -121,7 +126,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--hosts", required=True, help="all hosts with commas, or a pattern such as db{} for db0, db1, ...")
     add_flag("--machine-index", type=int, required=True, help="this machine, from 0")
     add_flag("--machine-count", type=int, required=True)
-    add_flag("--key-directory", type=Path, required=True, help="holds the two files of `coppice keygen`")
+    add_flag("--key-directory", type=Path, required=True, help="holds the files of `coppice keygen`")
     add_flag("--data-directory", type=Path, required=True, help="gets the nodes' data and all logs, under NAME")
     add_flag("--output-directory", type=Path, required=True, help="gets NAME.json.xz")
     add_flag("--name", default="load-test", help="of this run and its tables (default: %(default)s)")
@@ -132,6 +137,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--nodes-per-machine", type=int, default=1)
     add_flag("--client-count", type=int, default=0, help="this many last machines send all load and hold no data")
     add_flag("--gateway-only", action="store_true", help="each of those sends through a gateway-only node of its own")
+    add_flag("--allow-plain-http", action="store_true", help="the API uses no TLS")
     add_flag("--write-rate", type=float, default=250, help="item writes/s for each server (default: %(default)s)")
     add_flag("--hot-item-rate", type=float, default=200, help="transactions/s on one item (default: %(default)s)")
     add_flag("--players", type=int, default=250, help="for each server (default: %(default)s)")

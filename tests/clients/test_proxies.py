@@ -1,6 +1,7 @@
-"""The shipped configurations of nginx and haproxy."""
+"""The shipped configurations of nginx and haproxy, with TLS on both sides."""
 
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -14,20 +15,55 @@ import pytest
 from botocore.config import Config
 from botocore.exceptions import ClientError, ConnectionClosedError
 
+from cluster import create_cluster
 from node_process import is_listening, wait_until
-from tables import build_item, expect_error
+from tables import build_definition, build_item, expect_error
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
 FILE_NAMES = {"nginx": "nginx.conf", "haproxy": "haproxy.cfg"}
+MOCK_CERTIFICATE_FLAGS = "--proxy-name=node.coppice.internal --proxy-cert-file=mock.pem"
+
+
+@pytest.fixture(scope="module")
+def tls_cluster(cluster, tmp_path_factory):
+    """A cluster with derived certificates, whose directory stands for /etc/coppice."""
+    directory = tmp_path_factory.mktemp("tls-cluster")
+    with create_cluster(cluster.binary, directory) as tls_cluster, pytest.MonkeyPatch.context() as patch:
+        for flags in ["--ca-only", "--proxy-name=127.0.0.1", MOCK_CERTIFICATE_FLAGS]:
+            subprocess.run([cluster.binary, "keygen", *flags.split()], cwd=directory, check=True)
+        patch.setenv("AWS_CA_BUNDLE", str(directory / "cluster.ca.pem"))
+        tls_cluster.credential_flags.append(f"--ca-file={directory / 'cluster.ca.pem'}")
+        tls_cluster.endpoints = [endpoint.replace("http", "https") for endpoint in tls_cluster.endpoints]
+        for node in tls_cluster.nodes:
+            node.command.append("--tls")
+            node.start_process()
+        tls_cluster.query_json("init")
+        tls_cluster.query_json("status", "--wait-healthy")
+        yield tls_cluster
+
+
+@pytest.fixture
+def table(tls_cluster, table_name):
+    boto3.client("dynamodb", endpoint_url=tls_cluster.endpoints[1]).create_table(**build_definition(table_name))
+    return table_name
+
+
+def create_mock_node(tls_cluster, handler_type, certificate_file="mock.pem"):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls_cluster.directory / certificate_file)
+    server = ThreadingHTTPServer(("127.0.0.1", 0), handler_type)
+    server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+    return server
 
 
 @contextmanager
-def start_proxy(program, directory, addresses, removed_line=""):
+def start_proxy(program, tls_cluster, directory, addresses, removed_line=""):
     """Yields a client without retries."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
     text = (PACKAGING_DIRECTORY / FILE_NAMES[program]).read_text().replace(removed_line, "")
     text = text.replace("bind :8000", f"bind 127.0.0.1:{port}").replace("listen 8000", f"listen 127.0.0.1:{port}")
+    text = text.replace("/etc/coppice", str(tls_cluster.directory))
     for number, address in zip("123", addresses, strict=True):
         text = text.replace(f"db{number}:8000", address)
     path = directory / FILE_NAMES[program]
@@ -43,28 +79,28 @@ def start_proxy(program, directory, addresses, removed_line=""):
         try:
             wait_until(lambda: is_listening(port), f"the start of {program}", 30)
             config = Config(retries={"total_max_attempts": 1})
-            yield boto3.client("dynamodb", endpoint_url=f"http://127.0.0.1:{port}", config=config)
+            yield boto3.client("dynamodb", endpoint_url=f"https://127.0.0.1:{port}", config=config)
         finally:
             process.terminate()
 
 
-def list_addresses(cluster):
-    return [endpoint.removeprefix("http://") for endpoint in cluster.endpoints]
+def list_addresses(tls_cluster):
+    return [endpoint.removeprefix("https://") for endpoint in tls_cluster.endpoints]
 
 
 @pytest.mark.parametrize("program", FILE_NAMES)
-def test_signed_requests_avoid_a_stopped_node(program, cluster, table, tmp_path):
+def test_signed_requests_avoid_a_stopped_node(program, tls_cluster, table, tmp_path):
     with socket.socket() as stopped_node:
         stopped_node.bind(("127.0.0.1", 0))
-        addresses = [f"127.0.0.1:{stopped_node.getsockname()[1]}", *list_addresses(cluster)[1:]]
-        with start_proxy(program, tmp_path, addresses) as client:
+        addresses = [f"127.0.0.1:{stopped_node.getsockname()[1]}", *list_addresses(tls_cluster)[1:]]
+        with start_proxy(program, tls_cluster, tmp_path, addresses) as client:
             for sort_key in range(10):
                 client.put_item(TableName=table, Item=build_item("a", sort_key, text="x" * 300_000))
             assert sum(page["Count"] for page in client.get_paginator("scan").paginate(TableName=table)) == 10
 
 
 @pytest.mark.parametrize("program", FILE_NAMES)
-def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tmp_path):
+def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tls_cluster, tmp_path):
     bodies = []
     crash_count = 6
 
@@ -78,9 +114,9 @@ def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tmp_pa
             if len(bodies) > crash_count:
                 self.do_GET()
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), CrashingNode) as server:
+    with create_mock_node(tls_cluster, CrashingNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        with start_proxy(program, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
+        with start_proxy(program, tls_cluster, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
             for index in range(crash_count):
                 # haproxy closes a client's reused connection instead of responding.
                 pattern = "502|closed" if program == "haproxy" and index > 0 else r"\(502\)"
@@ -91,15 +127,15 @@ def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tmp_pa
         server.shutdown()
 
 
-def test_nginx_avoids_a_node_that_fails_its_calls(cluster, tmp_path):
+def test_nginx_avoids_a_node_that_fails_its_calls(tls_cluster, tmp_path):
     class FailingNode(BaseHTTPRequestHandler):
         def do_POST(self):
             self.rfile.read(int(self.headers["content-length"]))
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), FailingNode) as server:
+    with create_mock_node(tls_cluster, FailingNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        addresses = [f"127.0.0.1:{server.server_port}", *list_addresses(cluster)[1:]]
-        with start_proxy("nginx", tmp_path, addresses) as client:
+        addresses = [f"127.0.0.1:{server.server_port}", *list_addresses(tls_cluster)[1:]]
+        with start_proxy("nginx", tls_cluster, tmp_path, addresses) as client:
             started_at, failure_count = time.monotonic(), 0
             for _ in range(30):
                 try:
@@ -112,7 +148,7 @@ def test_nginx_avoids_a_node_that_fails_its_calls(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("program", FILE_NAMES)
-def test_rolling_restart_fails_and_repeats_no_call(program, cluster, table, tmp_path):
+def test_rolling_restart_fails_and_repeats_no_call(program, tls_cluster, table, tmp_path):
     is_finished = threading.Event()
 
     def increment_counter(client, sort_key):
@@ -129,20 +165,23 @@ def test_rolling_restart_fails_and_repeats_no_call(program, cluster, table, tmp_
             assert response["Attributes"] == {"n": {"N": str(count)}}
         return count
 
-    with start_proxy(program, tmp_path, list_addresses(cluster)) as proxy_client, ThreadPoolExecutor() as executor:
+    with (
+        start_proxy(program, tls_cluster, tmp_path, list_addresses(tls_cluster)) as proxy_client,
+        ThreadPoolExecutor() as executor,
+    ):
         client = boto3.client("dynamodb", endpoint_url=proxy_client.meta.endpoint_url)
         counts = [executor.submit(increment_counter, client, sort_key) for sort_key in range(4)]
         try:
-            for node in cluster.nodes:
+            for node in tls_cluster.nodes:
                 node.stop_process()
                 node.start_process()
-                cluster.query_json("status", "--wait-healthy")
+                tls_cluster.query_json("status", "--wait-healthy")
         finally:
             is_finished.set()
         assert all(count.result() > 0 for count in counts)
 
 
-def test_haproxy_uses_nodes_that_all_fail_their_health_check(tmp_path):
+def test_haproxy_uses_nodes_that_all_fail_their_health_check(tls_cluster, tmp_path):
     class UnreadyNode(BaseHTTPRequestHandler):
         def do_GET(self):
             self.send_error(503)
@@ -152,17 +191,51 @@ def test_haproxy_uses_nodes_that_all_fail_their_health_check(tmp_path):
             self.send_response(200)
             self.end_headers()
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), UnreadyNode) as server:
+    with create_mock_node(tls_cluster, UnreadyNode) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        with start_proxy("haproxy", tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
+        with start_proxy("haproxy", tls_cluster, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
             time.sleep(2)
             client.put_item(TableName="inventory", Item=build_item("a", 1))
         server.shutdown()
 
 
-def test_signature_error_names_a_changed_host_header(cluster, tmp_path):
+def test_signature_error_names_a_changed_host_header(tls_cluster, tmp_path):
     with (
-        start_proxy("nginx", tmp_path, list_addresses(cluster), "proxy_set_header Host $http_host;") as client,
+        start_proxy(
+            "nginx", tls_cluster, tmp_path, list_addresses(tls_cluster), "proxy_set_header Host $http_host;"
+        ) as client,
         expect_error("InvalidSignatureException", 'Host header, which arrived as "coppice"'),
     ):
         client.list_tables()
+
+
+@pytest.mark.parametrize("program", FILE_NAMES)
+def test_node_of_another_cluster_gets_no_request(program, tls_cluster, tmp_path):
+    class ForeignNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.rfile.read(int(self.headers.get("content-length", 0)))
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self):
+            self.do_GET()
+
+    for flags in ["", MOCK_CERTIFICATE_FLAGS]:
+        subprocess.run([tls_cluster.binary, "keygen", *flags.split()], cwd=tmp_path, check=True)
+    with create_mock_node(tls_cluster, ForeignNode, tmp_path / "mock.pem") as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        with (
+            start_proxy(program, tls_cluster, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client,
+            pytest.raises(ClientError, match=r"\(50[23]\)"),
+        ):
+            client.list_tables()
+        server.shutdown()
+
+
+def test_derived_certificate_passes_strict_verification(tls_cluster):
+    context = ssl.create_default_context(cafile=tls_cluster.directory / "cluster.ca.pem")
+    # Python 3.13 sets this by default.
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    host, port = list_addresses(tls_cluster)[0].split(":")
+    with socket.create_connection((host, int(port))) as connection:
+        context.wrap_socket(connection, server_hostname=host).close()

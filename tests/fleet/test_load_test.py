@@ -38,8 +38,9 @@ class LoadTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.hosts = f"127.{random.randrange(1, 255)}.{random.randrange(255)}.{{}}"
-        self.urls = [f"http://{self.hosts.format(index)}:{PORT}" for index in range(MACHINE_COUNT)]
+        self.urls = [f"https://{self.hosts.format(index)}:{PORT}" for index in range(MACHINE_COUNT)]
         subprocess.run([BINARY, "keygen"], cwd=self.directory, capture_output=True, check=True)
+        self.ca_file = self.directory / "cluster.ca.pem"
 
     def start_machine(self, index, phases):
         flags = f"--hosts={self.hosts} --port={PORT} --machine-index={index} --machine-count={MACHINE_COUNT}"
@@ -64,6 +65,7 @@ class LoadTest(unittest.TestCase):
         options = SimpleNamespace(
             coppice=BINARY,
             key_directory=self.directory,
+            get_ca_file=lambda: self.ca_file,
             stall_timeout=TIMEOUT_SECONDS,
             list_endpoints=lambda: self.urls,
             list_fallback_endpoints=list,
@@ -76,7 +78,7 @@ class LoadTest(unittest.TestCase):
         machines = [
             self.start_machine(index, "fill,machine-loss:10,verify,idle:5,verify") for index in range(MACHINE_COUNT)
         ]
-        wait_until(lambda: "TransactWriteItems" in (fetch_text(self.urls[4], "/metrics", 10) or ""))
+        wait_until(lambda: "TransactWriteItems" in (fetch_text(self.urls[4], "/metrics", 10, self.ca_file) or ""))
         kill_process_group(machines[4])
         machines[3].send_signal(signal.SIGSTOP)
         wait_until(lambda: all("verdict on purlane" in self.read_log(index) for index in range(3)))

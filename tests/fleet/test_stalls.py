@@ -23,6 +23,7 @@ class StallTest(unittest.TestCase):
         self.options = SimpleNamespace(
             coppice="coppice",
             key_directory=directory,
+            get_ca_file=lambda: directory / "unused",
             name="test",
             machine_index=0,
             machine_count=5,

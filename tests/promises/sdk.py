@@ -8,6 +8,7 @@ import http.client
 import json
 import random
 import socket
+import ssl
 import threading
 import time
 import uuid
@@ -103,8 +104,15 @@ class Endpoints:
         self.max_in_flight = max_in_flight
         self.timeout_seconds = timeout_seconds
         self.hosts = [urlsplit(url).netloc for url in urls]
+        # The context trusts the certificates of SSL_CERT_FILE.
+        self.tls_context = ssl.create_default_context() if any(url.startswith("https://") for url in urls) else None
         self.in_flight: Counter[str] = Counter()
         self.lock = threading.Lock()
+
+    def create_connection(self, host: str) -> http.client.HTTPConnection:
+        if self.tls_context is None:
+            return http.client.HTTPConnection(host, timeout=CONNECT_TIMEOUT_SECONDS)
+        return http.client.HTTPSConnection(host, timeout=CONNECT_TIMEOUT_SECONDS, context=self.tls_context)
 
     def acquire_host(self, rng: random.Random, previous_host: str | None) -> str:
         with self.lock:
@@ -187,7 +195,7 @@ class Sdk:
         connection = self.connections.pop(attempt.endpoint, None)
         try:
             if connection is None:
-                connection = http.client.HTTPConnection(attempt.endpoint, timeout=CONNECT_TIMEOUT_SECONDS)
+                connection = self.endpoints.create_connection(attempt.endpoint)
                 connection.connect()
                 connection.sock.settimeout(self.endpoints.timeout_seconds)
             attempt.status = "disconnected"

@@ -7,6 +7,7 @@ use coppicedb_controller::{Confirmation, Health};
 use serde::{Serialize, de::DeserializeOwned};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
+use tokio_rustls::rustls;
 use ureq::http::{Response, Uri};
 use ureq::tls::{PemItem, RootCerts, TlsConfig};
 
@@ -25,12 +26,21 @@ pub struct ClientOptions {
     /// Sign with the default key of this file [default: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, if set]
     #[arg(long, global = true, env = "COPPICE_CREDENTIALS_FILE", value_name = "FILE")]
     pub credentials_file: Option<PathBuf>,
-    /// Certificates in PEM format to trust for an https endpoint [default: the public authorities]
+    /// Certificates in PEM format to trust for an https endpoint, such as the cluster.ca.pem of `coppice keygen`
+    /// [default: the public authorities]
     #[arg(long, global = true, env = "COPPICE_CA_FILE", value_name = "FILE")]
     pub ca_file: Option<PathBuf>,
     /// Print JSON
     #[arg(long, global = true, env = "COPPICE_JSON", value_parser = clap::builder::BoolishValueParser::new())]
     pub json: bool,
+}
+
+/// An error response of a node.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct StatusError {
+    pub status: u16,
+    message: String,
 }
 
 #[derive(Clone)]
@@ -137,14 +147,37 @@ impl AdminClient {
 
     fn read_response(&self, result: Result<Response<ureq::Body>, ureq::Error>) -> Result<(u16, String)> {
         let describe_error = || format!("cannot reach {}; start a node, or name one with --endpoint", self.base_url);
-        let mut response = result.with_context(describe_error)?;
+        let mut response = result.map_err(|error| match self.suggest_tls_remedy(&error) {
+            Some(remedy) => anyhow!(error).context(format!("cannot reach {}; {remedy}", self.base_url)),
+            None => anyhow!(error).context(describe_error()),
+        })?;
         let body = response.body_mut().with_config().read_to_string().with_context(describe_error)?;
         Ok((response.status().as_u16(), body))
     }
 
+    /// Returns the remedy for an `error` that a wrong scheme or a missing `--ca-file` can cause.
+    fn suggest_tls_remedy(&self, error: &ureq::Error) -> Option<&'static str> {
+        let tls_error = match error {
+            ureq::Error::Rustls(error) => Some(error),
+            ureq::Error::Io(error) => error.get_ref().and_then(|cause| cause.downcast_ref()),
+            _ => None,
+        };
+        match (tls_error, error) {
+            (Some(rustls::Error::InvalidCertificate(_)), _) => Some(
+                "pass the cluster.ca.pem of its `coppice keygen` as --ca-file, and use the node's advertised host or a \
+                 --tls-name of it",
+            ),
+            (Some(rustls::Error::InvalidMessage(_)), _) => Some("if the node serves plain HTTP, use http://"),
+            (_, ureq::Error::Protocol(_)) if self.base_url.starts_with("http://") => {
+                Some("if the node serves TLS, as it does by default beyond loopback, use https:// and --ca-file")
+            }
+            _ => None,
+        }
+    }
+
     fn describe_failure(&self, status: u16, body: &str) -> anyhow::Error {
         match serde_json::from_str::<Confirmation>(body) {
-            Ok(Confirmation { message }) => anyhow!(message),
+            Ok(Confirmation { message }) => StatusError { status, message }.into(),
             Err(_) => anyhow!("{} answered with status={status}; is it the API port of a node?", self.base_url),
         }
     }

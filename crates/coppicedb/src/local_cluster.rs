@@ -6,7 +6,9 @@
 use crate::admin_client::AdminClient;
 use crate::affinity::{choose_node_cpus, confine_thread};
 use crate::atomic_file::write_file_atomically;
+use crate::commands::init::{bootstrap_with_token, bootstrap_without_token};
 use crate::commands::keygen::write_cluster_key;
+use crate::init_token::derive_init_token_path;
 use crate::options::{SharedOptions, derive_peer_port, format_absolute_path};
 use crate::runtime::read_bound_address;
 use anyhow::{Context, Result, bail, ensure};
@@ -35,6 +37,11 @@ const CLUSTER_KEY_FILE_NAME: &str = "cluster.key";
 struct BootstrappedCluster {
     first_peer_port: u16,
 }
+
+/// Marks an error that waiting does not resolve.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot found a cluster with --cluster-key-file")]
+struct TokenInitFailure;
 
 /// One node. It serializes as its entry in `cluster.json`.
 #[derive(Serialize)]
@@ -104,6 +111,7 @@ pub struct LocalCluster {
     pub nodes: Vec<LocalNode>,
     directory: PathBuf,
     first_peer_port: u16,
+    init_token_path: PathBuf,
     /// Keeps a second supervisor out of the directory.
     _lock: fs::File,
 }
@@ -136,7 +144,8 @@ impl LocalCluster {
             usize::from(first_port.max(first_peer_port)) + node_count <= 1 << 16,
             "--port {first_port} leaves no room for {node_count} API ports, and for peer ports from {first_peer_port}"
         );
-        let mut cluster = Self { nodes: Vec::new(), directory, first_peer_port, _lock: lock };
+        let init_token_path = options.cluster_key_file.as_deref().map(derive_init_token_path).unwrap_or_default();
+        let mut cluster = Self { nodes: Vec::new(), directory, first_peer_port, init_token_path, _lock: lock };
         cluster.remove_manifest();
 
         let program = format_absolute_path(&std::env::current_exe()?)?;
@@ -185,6 +194,9 @@ impl LocalCluster {
             }
             self.nodes.iter_mut().try_for_each(LocalNode::check_process)?;
             let Err(error) = result else { return Ok(true) };
+            if error.is::<TokenInitFailure>() {
+                return Err(error);
+            }
             if Instant::now() >= report_at {
                 eprintln!("Still waiting for the cluster: {error:#}");
                 report_at += WAIT_REPORT_INTERVAL;
@@ -200,8 +212,8 @@ impl LocalCluster {
             // A port conflict must not make this supervisor found a cluster from another directory's nodes.
             let has_started = |node: &LocalNode| Path::new(&node.data_dir).is_dir();
             ensure!(self.nodes.iter().all(has_started), "a node has not created its directory");
-            if !healths.iter().any(|health| health.is_in_cluster) {
-                client.fetch_json(&AdminRequest::Init)?;
+            if !healths.iter().any(|health| health.is_in_cluster) && bootstrap_without_token(client)?.is_none() {
+                bootstrap_with_token(client, &self.init_token_path).context(TokenInitFailure)?;
             }
             self.write_json_file(BOOTSTRAP_FILE_NAME, &BootstrappedCluster { first_peer_port: self.first_peer_port })?;
         }

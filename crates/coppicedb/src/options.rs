@@ -1,5 +1,6 @@
 //! Command-line options of a node, and the rules that derive their defaults.
 
+use crate::certificates::parse_tls_name;
 use crate::process::{count_cores, get_memory_limit_bytes};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, builder::BoolishValueParser, value_parser};
@@ -23,6 +24,8 @@ const MAX_DEFAULT_THREAD_MEMORY_BYTES: u64 = 2 << 30;
 /// A gateway-only node shares its machine with an application.
 const MAX_DEFAULT_GATEWAY_THREAD_COUNT: u32 = 4;
 const MAX_THREAD_COUNT: u32 = 256;
+/// Every certificate that a node issues for itself has these names. A proxy verifies all nodes by the first.
+const COMMON_TLS_NAMES: [&str; 4] = ["node.coppice.internal", "localhost", "127.0.0.1", "::1"];
 
 /// Parses a size such as `64MB`, in which every unit is a power of 1,024.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -115,9 +118,6 @@ pub struct SharedOptions {
     /// --memory; see journal/decisions/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
-    /// Has no effect, because a node never polls. Earlier releases did
-    #[arg(long, env = "COPPICE_NO_POLLING", hide = true, value_parser = BoolishValueParser::new())]
-    pub no_polling: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,
     /// but makes a hot item far slower, so use it only for comparison; see journal/decisions/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
@@ -233,7 +233,19 @@ pub struct NodeOptions {
     /// cluster key, so its host must be trusted like a database server
     #[arg(long, env = "COPPICE_GATEWAY_ONLY", requires_if("true", "join"), value_parser = BoolishValueParser::new())]
     pub gateway_only: bool,
-    /// Certificate chain in PEM format, which turns on TLS on the API port
+    /// Serve the API over TLS, with a certificate that the node derives from the cluster key [default: on, unless
+    /// --listen is a loopback address]
+    #[arg(long, env = "COPPICE_TLS", value_parser = BoolishValueParser::new())]
+    pub tls: bool,
+    /// Names or IP addresses for that certificate besides the advertised host, such as a TCP load balancer's; implies
+    /// --tls
+    #[arg(long = "tls-name", env = "COPPICE_TLS_NAME", value_name = "NAME,...", value_delimiter = ',')]
+    #[arg(value_parser = parse_tls_name, conflicts_with = "tls_cert_file")]
+    pub tls_names: Vec<String>,
+    /// Serve the API without TLS beyond loopback, so that anyone on the network can read items and replay writes
+    #[arg(long, env = "COPPICE_ALLOW_PLAIN_HTTP", value_parser = BoolishValueParser::new())]
+    pub allow_plain_http: bool,
+    /// Certificate chain in PEM format to serve in place of the derived one; SIGHUP reloads it
     #[arg(long, env = "COPPICE_TLS_CERT_FILE", value_name = "FILE", requires = "tls_key_file")]
     pub tls_cert_file: Option<PathBuf>,
     /// Private key of --tls-cert-file in PEM format
@@ -254,7 +266,45 @@ pub struct NodeAddresses {
     pub api_url: String,
 }
 
+/// Where the certificate of the API port comes from.
+#[derive(Debug, PartialEq)]
+pub enum CertificateSource {
+    Files { certificate_path: PathBuf, key_path: PathBuf },
+    ClusterKey { names: Vec<String> },
+}
+
+fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
 impl NodeOptions {
+    fn has_tls_flag(&self) -> bool {
+        self.tls || !self.tls_names.is_empty() || self.tls_cert_file.is_some()
+    }
+
+    /// Returns whether the API uses TLS although no flag says so.
+    pub fn uses_tls_by_default(&self) -> bool {
+        !self.has_tls_flag() && !self.allow_plain_http && !is_loopback(self.listen)
+    }
+
+    pub fn uses_tls(&self) -> bool {
+        self.has_tls_flag() || self.uses_tls_by_default()
+    }
+
+    /// Returns `None` if the API uses plain HTTP.
+    pub fn get_certificate_source(&self, addresses: &NodeAddresses) -> Option<CertificateSource> {
+        if let Some((certificate_path, key_path)) = self.tls_cert_file.clone().zip(self.tls_key_file.clone()) {
+            return Some(CertificateSource::Files { certificate_path, key_path });
+        }
+        let mut names = self.tls_names.clone();
+        names.extend(COMMON_TLS_NAMES.map(String::from));
+        names.extend(parse_tls_name(get_host(&addresses.advertise)));
+        names.extend((!self.listen.ip().is_unspecified()).then(|| self.listen.ip().to_string()));
+        names.sort_unstable();
+        names.dedup();
+        self.uses_tls().then_some(CertificateSource::ClusterKey { names })
+    }
+
     /// Returns the number of threads that serve requests.
     pub fn get_thread_count(&self) -> usize {
         let is_limited = self.gateway_only && self.shared.threads.is_none();
@@ -295,8 +345,12 @@ impl NodeOptions {
             peer_listen.port()
         );
         let advertise = self.advertise.clone().unwrap_or_else(|| peer_listen.to_string().into());
-        let host = advertise.rsplit_once(':').map_or(&*advertise, |(host, _)| host);
-        let scheme = if self.tls_cert_file.is_some() { "https" } else { "http" };
+        ensure!(
+            !(self.allow_plain_http && self.has_tls_flag()),
+            "--allow-plain-http excludes --tls, --tls-name and --tls-cert-file, because the API port serves one protocol"
+        );
+        let host = get_host(&advertise);
+        let scheme = if self.uses_tls() { "https" } else { "http" };
         let api_url = if self.listen.ip().is_unspecified() {
             format!("{scheme}://{host}:{}", self.listen.port())
         } else {
@@ -335,7 +389,7 @@ mod tests {
             peer_listen: "0.0.0.0:7000".parse().unwrap(),
             advertise: "db1:7000".into(),
             machine: "db1".into(),
-            api_url: "http://db1:8000".into(),
+            api_url: "https://db1:8000".into(),
         };
         assert_eq!(resolve_addresses(&format!("{arguments} --advertise db1:7000")).unwrap(), expected_addresses);
     }
@@ -347,6 +401,24 @@ mod tests {
                 let error = resolve_addresses(&format!("{flag} 0.0.0.0:8000 --advertise db1:7000 {key_file}"));
                 assert!(error.unwrap_err().to_string().contains("coppice keygen"), "{flag} {key_file}");
             }
+        }
+    }
+
+    #[test]
+    fn test_api_uses_tls_beyond_loopback_unless_plain_http_is_allowed() {
+        let keys = "--advertise db1:7000 --credentials-file a --cluster-key-file b";
+        for (arguments, expected_url) in [
+            ("--listen 127.0.0.1:8000", "http://127.0.0.1:8000"),
+            ("--listen 127.0.0.1:8000 --peer-listen 0.0.0.0:7000", "http://127.0.0.1:8000"),
+            ("--listen 127.0.0.1:8000 --tls", "https://127.0.0.1:8000"),
+            ("--listen 127.0.0.1:8000 --tls-name db.example", "https://127.0.0.1:8000"),
+            ("--listen 10.0.0.1:8000", "https://10.0.0.1:8000"),
+            ("--listen 10.0.0.1:8000 --allow-plain-http", "http://10.0.0.1:8000"),
+        ] {
+            assert_eq!(resolve_addresses(&format!("{keys} {arguments}")).unwrap().api_url, expected_url);
+        }
+        for arguments in ["--tls --allow-plain-http", "--tls-name https://db.example", "--tls-name db.example:8000"] {
+            assert!(resolve_addresses(&format!("{keys} {arguments}")).is_err(), "arguments={arguments}");
         }
     }
 

@@ -1,7 +1,8 @@
 //! Accepts the peer connections of a process, and passes each to the shard that it names.
 
+use crate::cluster_key::ClusterKey;
 use crate::handshake::accept_peer;
-use crate::tls::{ClusterKey, TlsEndpoints};
+use crate::tls::TlsEndpoints;
 use crate::transport::{HandshakeResult, Transport};
 use coppicedb_protocol::{format_shard_address, parse_shard_address};
 use std::sync::{Arc, Mutex};

@@ -6,6 +6,7 @@
 
 mod acceptor;
 mod address_check;
+mod cluster_key;
 mod connection;
 mod frame;
 mod handshake;
@@ -14,6 +15,7 @@ mod transport;
 
 pub use acceptor::PeerAcceptor;
 pub use address_check::AddressCheck;
+pub use cluster_key::{ClusterKey, ClusterKeyError, INIT_TOKEN_PREFIX, InitTokenDigest};
 pub use frame::MAX_FRAME_SIZE_BYTES;
-pub use tls::{ClusterKey, ClusterKeyError, create_crypto_provider};
+pub use tls::create_crypto_provider;
 pub use transport::{Event, Transport, TransportCounters};

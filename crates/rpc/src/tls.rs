@@ -3,7 +3,7 @@
 //! Every node derives the same Ed25519 key pair from the cluster key, presents it as a raw public key (RFC 7250), and
 //! accepts no other. There are no certificates, so nothing expires and no clock is involved.
 
-use ring::{hmac, rand::SecureRandom};
+use crate::ClusterKey;
 use std::sync::Arc;
 use tokio_rustls::rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use tokio_rustls::rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -15,47 +15,8 @@ use tokio_rustls::rustls::sign::CertifiedKey;
 use tokio_rustls::rustls::{self, CipherSuite, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-const KEY_SIZE_BYTES: usize = 32;
-
 /// The PKCS #8 encoding of an Ed25519 private key is this prefix and the 32-byte seed (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
-
-/// The secret that the nodes of one cluster share.
-#[derive(Clone)]
-pub struct ClusterKey([u8; KEY_SIZE_BYTES]);
-
-/// The text of a cluster key file is malformed.
-#[derive(Debug, thiserror::Error)]
-#[error("a cluster key is 64 hexadecimal digits; `coppice keygen` writes one")]
-pub struct ClusterKeyError;
-
-impl ClusterKey {
-    /// Returns a new key from the operating system's random number generator.
-    pub fn generate_key() -> Self {
-        let mut key = [0; KEY_SIZE_BYTES];
-        ring::rand::SystemRandom::new().fill(&mut key).expect("the system random number generator failed");
-        Self(key)
-    }
-
-    /// Parses the text of a key file. A byte order mark, surrounding white space and letter case are ignored.
-    pub fn parse_text(text: &str) -> Result<Self, ClusterKeyError> {
-        let mut key = [0; KEY_SIZE_BYTES];
-        hex::decode_to_slice(text.trim_start_matches('\u{feff}').trim(), &mut key).map_err(|_| ClusterKeyError)?;
-        Ok(Self(key))
-    }
-
-    /// Returns the key of the nodes that have this key and accept unsigned requests. It differs from this key, so they
-    /// cannot join nodes that require signatures.
-    pub fn derive_unsigned_api_key(&self) -> Self {
-        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), b"unsigned API");
-        Self(tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes"))
-    }
-
-    /// Returns the text of a key file.
-    pub fn format_text(&self) -> String {
-        hex::encode(self.0) + "\n"
-    }
-}
 
 /// Returns the TLS algorithms, which the API port uses too.
 #[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
@@ -76,7 +37,7 @@ pub(crate) struct TlsEndpoints {
 impl TlsEndpoints {
     pub(crate) fn new(cluster_key: &ClusterKey) -> Self {
         let provider = create_crypto_provider();
-        let private_key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &cluster_key.0].concat());
+        let private_key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &cluster_key.secret].concat());
         let signing_key =
             provider.key_provider.load_private_key(private_key.into()).expect("any 32 bytes are an Ed25519 seed");
         let public_key = CertificateDer::from(signing_key.public_key().expect("Ed25519 has a public key").to_vec());
@@ -180,17 +141,4 @@ impl ClientCertVerifier for PublicKeyVerifier {
     }
 
     define_signature_methods!();
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn test_key_file_tolerates_editor_changes() {
-        let key = ClusterKey::generate_key();
-        let text = format!("\u{feff}\r\n{}\r\n", key.format_text().to_uppercase());
-        assert_eq!(ClusterKey::parse_text(&text).unwrap().0, key.0);
-        assert!(ClusterKey::parse_text("password").is_err());
-    }
 }

@@ -61,7 +61,7 @@ pub struct BenchArguments {
     /// For `merge`: files whose last line is a summary.
     #[arg(value_name = "SUMMARY_FILE")]
     pub summary_files: Vec<PathBuf>,
-    /// The http:// URLs to spread requests over.
+    /// The http:// or https:// URLs to spread requests over.
     #[arg(long, env = "COPPICE_ENDPOINTS", alias = "endpoint", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:8000")]
     pub endpoints: Vec<String>,
@@ -71,6 +71,9 @@ pub struct BenchArguments {
     /// An AWS credentials file [default: the AWS_* variables, else dummy keys].
     #[arg(long, env = "COPPICE_CREDENTIALS_FILE")]
     pub credentials_file: Option<PathBuf>,
+    /// Certificates in PEM format to trust for https:// endpoints [default: the public authorities].
+    #[arg(long, env = "COPPICE_CA_FILE")]
+    pub ca_file: Option<PathBuf>,
     /// The tables; players alternate between them [default: the workload's name].
     #[arg(long, env = "COPPICE_BENCH_TABLES", alias = "table", value_delimiter = ',')]
     pub tables: Vec<String>,

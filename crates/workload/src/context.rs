@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use anyhow::Result;
 
 use crate::arguments::BenchArguments;
-use crate::client::{Endpoint, SigningConfig};
+use crate::client::{Endpoint, SigningConfig, create_tls_connector};
 use crate::report::{ErrorCounts, Violations};
 
 pub(crate) struct Context {
@@ -20,8 +20,9 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(arguments: BenchArguments) -> Result<Self> {
         let urls = arguments.endpoints.iter().chain(&arguments.fallback_endpoints);
+        let connector = create_tls_connector(arguments.ca_file.as_deref())?;
         Ok(Self {
-            endpoints: urls.map(|url| Endpoint::resolve_url(url)).collect::<Result<_>>()?,
+            endpoints: urls.map(|url| Endpoint::resolve_url(url, &connector)).collect::<Result<_>>()?,
             signing: SigningConfig::load_config(arguments.credentials_file.as_deref())?,
             arguments,
             violations: Mutex::default(),

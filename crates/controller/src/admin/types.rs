@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 pub enum AdminRequest {
     /// Bootstraps a cluster, and waits until it is fully replicated. Answered by `Message`.
     Init,
+    /// A step of an `init` whose cluster id the operator records first.
+    InitStep { step: InitStep },
     /// Answered at once by `Health`, without any message to another node.
     Health,
     /// Answered by `Status`.
@@ -65,6 +67,28 @@ pub struct RepairTimeouts {
     pub zone_outage_seconds: Option<u32>,
 }
 
+/// The steps of an `init` with a single-use token.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum InitStep {
+    /// Asks for the id of the cluster that this process would bootstrap. Answered by `InitOffer`.
+    Offer,
+    /// Is `Init` with an offered id. In that cluster, it only waits for the replication. Answered by `Message`.
+    Bootstrap { cluster_id: u64 },
+    /// Succeeds only if no cluster with the offered id exists or ever will. Answered by `Message`.
+    Withdraw { cluster_id: u64 },
+}
+
+/// A cluster id that only one process can bootstrap, once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct InitOffer {
+    /// The id.
+    pub cluster_id: u64,
+    /// The address of that process.
+    pub peer_address: String,
+}
+
 impl AdminRequest {
     /// Returns the name of the table that the request needs.
     pub(crate) fn get_table_name(&self) -> Option<&str> {
@@ -88,6 +112,7 @@ impl AdminRequest {
 #[allow(missing_docs)]
 pub enum AdminResponse {
     Message(Confirmation),
+    InitOffer(InitOffer),
     Health(Health),
     Status(ClusterStatus),
     Tree(Tree),

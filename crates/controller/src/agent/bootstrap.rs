@@ -5,6 +5,9 @@
 //! the controller group alone, and then invites the reserved nodes.
 //!
 //! Of two initiators that meet, the one with the lower address waits, and the other fails and releases its nodes.
+//!
+//! Invariant: an offered cluster id founds at most one cluster, and none after its withdrawal. Only the process that
+//! offered it knows it, so no restart, emptied disk or restored disk can use it again.
 
 use super::Agent;
 use super::gossip::PING_INTERVAL;
@@ -12,7 +15,7 @@ use super::operations::{Operation, Step};
 use super::tasks::{Reply, Target};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, VersionedMap, list_record_keys};
-use crate::{AdminError, AgentOutput};
+use crate::{AdminError, AgentOutput, InitOffer};
 use coppicedb_protocol::{
     ClusterMap, GroupId, GroupRecord, MonotonicTime, NodeId, NodeRecord, PeerAddress, is_same_process,
 };
@@ -45,6 +48,8 @@ pub(super) struct Bootstrap {
     initiator: Option<(PeerAddress, MonotonicTime)>,
     /// The id of the cluster for which this node was last reserved, or 0 after a release.
     pub reserved_cluster_id: u64,
+    /// The id to which an init token may be bound, until it founds a cluster or is withdrawn.
+    offered_cluster_id: Option<u64>,
     /// An `init` request of this node is searching for waiting nodes.
     is_discovering: bool,
     /// The node has yet to invite its children in the tree of invitations.
@@ -94,6 +99,7 @@ impl Bootstrap {
             member: None,
             initiator: None,
             reserved_cluster_id: 0,
+            offered_cluster_id: None,
             is_discovering: false,
             must_invite: is_waiting,
             is_initiator: false,
@@ -203,14 +209,40 @@ impl Agent {
         }
     }
 
-    pub(super) fn start_discovery(&mut self, now: MonotonicTime) -> Result<Step, AdminError> {
+    pub(super) fn offer_cluster_id(&mut self, now: MonotonicTime) -> Result<InitOffer, AdminError> {
         self.check_waiting(now)?;
+        let cluster_id = *self.bootstrap.offered_cluster_id.get_or_insert_with(|| self.rng.u64(1..));
+        Ok(InitOffer { cluster_id, peer_address: self.config.node.peer_address.to_string() })
+    }
+
+    fn check_offer(&self, cluster_id: u64) -> Result<(), AdminError> {
+        if self.bootstrap.offered_cluster_id == Some(cluster_id) {
+            return Ok(());
+        }
+        let address = &self.config.node.peer_address;
+        Err(AdminError::Refused(format!("the process at {address} has no pending init of cluster {cluster_id:x}")))
+    }
+
+    /// Succeeds only if no cluster with `cluster_id` exists or ever will.
+    pub(super) fn withdraw_cluster_id(&mut self, cluster_id: u64) -> Result<(), AdminError> {
+        self.check_offer(cluster_id)?;
+        if self.bootstrap.is_discovering {
+            return Err(create_concurrency_error(&self.config.node.peer_address));
+        }
+        self.bootstrap.offered_cluster_id = None;
+        Ok(())
+    }
+
+    /// Starts to bootstrap the cluster with `offered_id`, or else with a new id.
+    pub(super) fn start_discovery(&mut self, now: MonotonicTime, offered_id: Option<u64>) -> Result<Step, AdminError> {
+        self.check_waiting(now)?;
+        offered_id.map(|cluster_id| self.check_offer(cluster_id)).transpose()?;
         if std::mem::replace(&mut self.bootstrap.is_discovering, true) {
             return Err(create_concurrency_error(&self.config.node.peer_address));
         }
         let starts_at = self.bootstrap.get_discovery_time(now);
         let discovery = Discovery {
-            cluster_id: self.rng.u64(1..),
+            cluster_id: offered_id.unwrap_or_else(|| self.rng.u64(1..)),
             deadline: starts_at + DISCOVERY_TIMEOUT,
             queried_addresses: BTreeSet::new(),
             attempt: DiscoveryAttempt::default(),
@@ -260,6 +292,7 @@ impl Agent {
     fn bootstrap_cluster(&mut self, now: MonotonicTime, cluster_id: u64, mut nodes: BTreeMap<NodeId, NodeRecord>) {
         let own = &self.config.node;
         self.bootstrap.is_initiator = true;
+        self.bootstrap.offered_cluster_id = None;
         nodes.insert(own.id, own.clone());
         let id = GroupId::CONTROLLER;
         let members = vec![own.id];

@@ -11,7 +11,7 @@ use crate::admin::replica_check::ChecksumRun;
 use crate::admin::status::build_status;
 use crate::messages::{Answer, ControllerRequest, ControllerResponse, NodeDescription, Query, encode_catalog_request};
 use crate::topology::get_down_timeout;
-use crate::{AdminError, AdminRequest, AdminResponse, Confirmation};
+use crate::{AdminError, AdminRequest, AdminResponse, Confirmation, InitStep};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRequest, GroupResponse, MonotonicTime, NodeId,
     NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
@@ -221,8 +221,24 @@ impl Agent {
         Ok(Step::Call(Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses }, targets))
     }
 
+    fn start_init_step(&mut self, now: MonotonicTime, step: InitStep) -> StepResult {
+        match step {
+            InitStep::Offer => Ok(Step::Done(AdminResponse::InitOffer(self.offer_cluster_id(now)?))),
+            InitStep::Bootstrap { cluster_id } if self.is_in_cluster() && self.get_map().cluster_id == cluster_id => {
+                Ok(Step::Wait(Operation::AwaitReplication { deadline: now + INIT_TIMEOUT }, now))
+            }
+            InitStep::Bootstrap { cluster_id } => self.start_discovery(now, Some(cluster_id)),
+            InitStep::Withdraw { cluster_id } => {
+                self.withdraw_cluster_id(cluster_id)?;
+                confirm_change(format!("cluster {cluster_id:x} will not be bootstrapped"))
+            }
+        }
+    }
+
     pub(super) fn start_operation(&mut self, now: MonotonicTime, request: AdminRequest) -> StepResult {
-        if !matches!(request, AdminRequest::Init | AdminRequest::Health) && !self.is_in_cluster() {
+        if !matches!(request, AdminRequest::Init | AdminRequest::InitStep { .. } | AdminRequest::Health)
+            && !self.is_in_cluster()
+        {
             let message = "this node is not in a cluster yet: run `coppice init`, or check its --join addresses";
             return Err(AdminError::Unavailable(message.into()));
         }
@@ -232,10 +248,11 @@ impl Agent {
             return Ok(Step::Call(Operation::FindTable { request, response: None }, targets));
         }
         match request {
-            AdminRequest::Init if self.config.node.is_gateway_only => {
+            AdminRequest::Init | AdminRequest::InitStep { .. } if self.config.node.is_gateway_only => {
                 Err(AdminError::Refused("this node has --gateway-only; send init to a node that stores data".into()))
             }
-            AdminRequest::Init => self.start_discovery(now),
+            AdminRequest::Init => self.start_discovery(now, None),
+            AdminRequest::InitStep { step } => self.start_init_step(now, step),
             AdminRequest::Health => Ok(Step::Done(AdminResponse::Health(self.get_health(now)))),
             AdminRequest::Status => self.query_members(Operation::Status(Descriptions::new()), Query::Describe),
             AdminRequest::Tree { table } => self.inspect_table(&table, InspectionPurpose::Tree),

@@ -2,6 +2,7 @@
 
 use crate::harness::format_address;
 use crate::*;
+use coppicedb_controller::{AdminResponse, InitStep};
 
 /// Starts nodes that all have the first three as their join addresses.
 pub fn start_with_three_join_addresses(seed: u64, node_count: usize) -> Cluster {
@@ -96,4 +97,39 @@ fn test_init_beside_the_gateway_of_a_lost_cluster_names_the_remedy() {
     (0..3).for_each(|index| cluster.wipe_node(index));
     let Err(AdminError::Refused(message)) = cluster.run_admin(0, AdminRequest::Init) else { panic!() };
     assert!(message.contains(&*format_address(3)) && message.contains("stop its remaining nodes"), "{message}");
+}
+
+/// Returns the steps `Bootstrap` and `Withdraw` of an offer of node 0.
+fn request_offer(cluster: &mut Cluster) -> [AdminRequest; 2] {
+    let response = cluster.run_admin(0, AdminRequest::InitStep { step: InitStep::Offer });
+    let Ok(AdminResponse::InitOffer(offer)) = response else { panic!("response={response:?}") };
+    let cluster_id = offer.cluster_id;
+    [InitStep::Bootstrap { cluster_id }, InitStep::Withdraw { cluster_id }].map(|step| AdminRequest::InitStep { step })
+}
+
+#[test]
+fn test_offered_id_is_refused_by_other_processes_and_after_its_withdrawal() {
+    let mut cluster = start_with_three_join_addresses(1, 3);
+    let [bootstrap, withdraw] = request_offer(&mut cluster);
+    assert!(cluster.run_admin(1, bootstrap.clone()).is_err() && cluster.run_admin(1, withdraw.clone()).is_err());
+    cluster.run_admin(0, withdraw).unwrap();
+    let next_steps = request_offer(&mut cluster);
+    assert!(cluster.run_admin(0, bootstrap).is_err());
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    assert!(next_steps.into_iter().all(|step| cluster.run_admin(0, step).is_err()));
+}
+
+#[test]
+fn test_offered_id_is_not_withdrawn_once_its_bootstrap_has_begun() {
+    for delay_ms in [0, 100, 305, 315, 330, 360, 400, 5_000] {
+        let mut cluster = start_with_three_join_addresses(delay_ms, 3);
+        cluster.run_for(2 * SECOND);
+        let [bootstrap, withdraw] = request_offer(&mut cluster);
+        let request_id = cluster.submit_admin(0, bootstrap.clone());
+        cluster.run_for(Duration::from_millis(delay_ms));
+        assert!(cluster.run_admin(0, withdraw).is_err(), "delay_ms={delay_ms}");
+        cluster.await_admin(request_id).unwrap();
+        cluster.run_admin(1, bootstrap).unwrap();
+    }
 }

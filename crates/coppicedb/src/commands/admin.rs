@@ -1,7 +1,6 @@
 //! The commands that send one admin request and print its response.
 
 use crate::admin_client::{AdminClient, ClientOptions};
-use crate::local_cluster::POLL_INTERVAL;
 use crate::options::parse_size;
 use crate::report;
 use anyhow::{Result, ensure};
@@ -10,10 +9,6 @@ use coppicedb_controller::{AdminRequest, Confirmation, RepairTimeouts};
 use coppicedb_protocol::{GroupId, NodeId, PartitionId};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Write, stdout};
-use std::time::{Duration, Instant};
-
-/// `coppice init` often runs right after the node was started.
-const NODE_START_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Subcommand)]
 pub enum AdminCommand {
@@ -115,15 +110,6 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         }
     };
     print_confirmation(options, &request)
-}
-
-pub fn bootstrap_cluster(options: &ClientOptions) -> Result<()> {
-    let client = AdminClient::from_options(options)?;
-    let deadline = Instant::now() + NODE_START_TIMEOUT;
-    while client.fetch_health().is_err() && Instant::now() < deadline {
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    print_confirmation(options, &AdminRequest::Init)
 }
 
 /// Sends `request`, prints the response as JSON or through `format_response`, and returns it.

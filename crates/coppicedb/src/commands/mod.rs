@@ -4,6 +4,7 @@ mod admin;
 mod backup;
 mod cluster;
 mod demo;
+pub mod init;
 pub mod keygen;
 mod salvage;
 mod startup_checks;
@@ -39,17 +40,20 @@ pub enum Command {
       --join db1:13050,db2:13050,db3:13050 --credentials-file credentials --cluster-key-file cluster.key")]
     Node(Box<NodeOptions>),
     /// Found a cluster, once, from a waiting node and the nodes that it can reach
-    #[command(after_help = "Example:\n  coppice init --endpoint http://db1:8000 --credentials-file credentials")]
-    Init(ClientOptions),
-    /// Write the credentials file and the cluster key that nodes need beyond loopback
+    #[command(after_help = "Example:
+  coppice init --endpoint https://db1:8000 --ca-file cluster.ca.pem --credentials-file credentials")]
+    Init(init::InitOptions),
+    /// Write the keys, the CA certificate and the init token that a cluster needs beyond loopback
     #[command(after_help = "Examples:
   coppice keygen
-  coppice keygen --access-key-only --role read-write --credentials-file new-credentials
+  coppice keygen --access-key-only --role read-write --profile game --credentials-file game-credentials
+  coppice keygen --ca-only --cluster-key-file /etc/coppice/cluster.key --ca-file cluster.ca.pem
+  coppice keygen --proxy-name db.example.com
   coppice keygen --credentials-file /etc/coppice/credentials --cluster-key-file /etc/coppice/cluster.key")]
     Keygen(keygen::KeygenOptions),
     /// Show the nodes and the health of replication
     #[command(after_help = "Examples:
-  coppice status --endpoint http://db1:8000 --json
+  coppice status --endpoint https://db1:8000 --ca-file cluster.ca.pem --credentials-file credentials --json
   coppice status --wait-healthy --wait-timeout 600")]
     Status(status::StatusOptions),
     /// Show the partitions of a table
@@ -107,7 +111,7 @@ pub enum Command {
     Export(backup::ExportOptions),
     /// After the permanent loss of a majority, copy the tables of stopped nodes to a new cluster; recent writes can be
     /// lost
-    #[command(after_help = "Example:\n  coppice salvage --data-dir /var/lib/coppice --endpoint http://new1:8000")]
+    #[command(after_help = "Example:\n  coppice salvage --data-dir /var/lib/coppice --endpoint https://new1:8000")]
     Salvage(salvage::SalvageOptions),
     /// Run a workload against any DynamoDB endpoint, and verify the answers
     #[command(after_help = "Examples:
@@ -121,7 +125,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Demo(options) => demo::run_demo(&options),
         Command::Cluster(options) => cluster::run_cluster(&options),
         Command::Node(options) => run_node_process(&options),
-        Command::Init(client) => admin::bootstrap_cluster(&client),
+        Command::Init(options) => init::run_init(&options),
         Command::Keygen(options) => keygen::write_key_files(&options),
         Command::Status(options) => status::print_status(&options),
         Command::Tree { table, limit, client } => {

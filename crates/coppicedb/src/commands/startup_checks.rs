@@ -34,9 +34,10 @@ fn list_warnings(options: &NodeOptions, variables: impl Iterator<Item = String>)
             warnings.push(format!("ignoring the unknown environment variable {name}; the closest is {closest_name}"));
         }
     }
-    if !is_loopback(options.listen) && options.tls_cert_file.is_none() {
+    if !is_loopback(options.listen) && !options.uses_tls() {
         warnings.push(format!(
-            "--listen {} serves plain HTTP, so items can be read on the network; pass --tls-cert-file and --tls-key-file",
+            "--listen {} serves plain HTTP, so items can be read and writes replayed on the network; remove \
+             --allow-plain-http",
             options.listen
         ));
     }
@@ -73,7 +74,8 @@ mod tests {
     #[test]
     fn test_plain_http_beyond_loopback_gets_a_warning() {
         let count_warnings = |arguments: &[&str]| list_warnings(&parse_options(arguments), std::iter::empty()).len();
-        assert_eq!(count_warnings(&["--listen=0.0.0.0:8000"]), 1);
+        assert_eq!(count_warnings(&["--listen=0.0.0.0:8000", "--allow-plain-http"]), 1);
+        assert_eq!(count_warnings(&["--listen=0.0.0.0:8000"]), 0);
         assert_eq!(count_warnings(&["--listen=0.0.0.0:8000", "--tls-cert-file=a", "--tls-key-file=b"]), 0);
     }
 

@@ -12,7 +12,10 @@ use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
 use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, SystemTime},
+};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
 const MAXIMUM_SUFFIXES: [&str; 12] = [
@@ -29,6 +32,9 @@ const MAXIMUM_SUFFIXES: [&str; 12] = [
     "degraded",
     "relayed_peers",
 ];
+
+/// These are counted from 0, because Prometheus computes no rate for the first sample of a series.
+const ALERTED_ERROR_NAMES: [&str; 2] = ["InternalServerError", "ThrottlingException"];
 
 /// The DynamoDB requests of one shard.
 #[derive(Default)]
@@ -124,16 +130,27 @@ impl MetricsWriter {
     }
 }
 
-/// Returns the text of the combined metrics of `shards`, and of a running `backup`.
-pub fn format_metrics(shards: Vec<MetricsWriter>, backup: Option<BackupStatus>) -> String {
+/// Returns the text of the combined metrics of `shards`, of a running `backup` and of the API's certificate.
+pub fn format_metrics(
+    shards: Vec<MetricsWriter>,
+    backup: Option<BackupStatus>,
+    certificate_expires_at: Option<SystemTime>,
+) -> String {
     let total = shards.into_iter().reduce(|mut total, shard| {
         total.families.iter_mut().zip(shard.families).for_each(|(family, other)| family.merge_from(other));
         total
     });
     let mut total = total.unwrap_or_default();
-    if let Some(backup) = backup.filter(|backup| backup.is_running) {
-        let time = backup.latest_restorable_time.unwrap_or(0);
-        total.write_values(&[("latest_restorable_time_seconds", time, "The backup's latest point, as Unix time.")]);
+    let time = backup.filter(|backup| backup.is_running).and_then(|backup| backup.latest_restorable_time);
+    let help = "The running backup's latest point, as Unix time; 0 if there is none, or its state is unavailable.";
+    total.write_values(&[("latest_restorable_time_seconds", time.unwrap_or(0), help)]);
+    if let Some(expires_at) = certificate_expires_at {
+        let time = expires_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        total.write_values(&[(
+            "tls_certificate_expiry_time_seconds",
+            time,
+            "Expiry of the API's certificate, as Unix time.",
+        )]);
     }
     let mut text = String::new();
     for family in total.families {
@@ -168,6 +185,7 @@ pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, co
 
 fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &Node) {
     let mut total = RequestMetrics::default();
+    total.error_counts.extend(ALERTED_ERROR_NAMES.map(|name| (name, 0)));
     let mut move_count = 0;
     for thread in shard.get_api_threads() {
         total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
@@ -301,7 +319,7 @@ mod tests {
         let mut writer = MetricsWriter::default();
         writer.start_family("example", "histogram", "An example.");
         writer.write_durations(&[("operation", "Scan")], &histogram);
-        let text = format_metrics(vec![writer], None);
+        let text = format_metrics(vec![writer], None, None);
         for expected_line in [
             r#"coppice_example_bucket{operation="Scan",le="0.0001"} 1"#,
             r#"coppice_example_bucket{operation="Scan",le="5"} 2"#,
@@ -321,12 +339,13 @@ mod tests {
             writer.write_sample("", &[("type", error_name)], 1.0);
             writer
         };
-        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None);
+        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None, None);
         let expected_samples = [
             "coppice_splits_total 10",
             "coppice_map_version 5",
             r#"coppice_errors_total{type="a"} 2"#,
             r#"coppice_errors_total{type="b"} 1"#,
+            "coppice_latest_restorable_time_seconds 0",
         ];
         assert_eq!(text.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>(), expected_samples);
     }

@@ -12,6 +12,7 @@
 //! | main | Accepts and balances connections, reloads credentials and handles signals |
 
 mod advertised_address;
+mod api_certificate;
 mod api_thread;
 mod backend;
 mod backup;
@@ -31,22 +32,26 @@ mod shard_thread;
 mod shared;
 mod storage_threads;
 mod tls_records;
+mod tls_upgrade;
 mod unauthenticated;
 mod waits;
 mod wall_clock;
 
+pub use keys::read_cluster_key;
 pub use previous_address::read_bound_address;
+pub use routes::INIT_TOKEN_REQUIRED_STATUS;
 
 use crate::affinity::{leave_reserved_cpu, reserve_cpus};
 use crate::options::{NodeAddresses, NodeOptions};
 use crate::process::{lower_thread_priority, register_immediate_exit};
 use anyhow::{Context, Result};
+use api_certificate::{ApiCertificate, register_reload_flag};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
 use coppicedb_rocksdb::{DiskBudget, TableIo};
-use coppicedb_rpc::PeerAcceptor;
+use coppicedb_rpc::{ClusterKey, PeerAcceptor};
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
 use shard_thread::{ShardThread, StartedShard};
@@ -76,11 +81,18 @@ const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 /// loses nothing: whatever was acknowledged is already durable.
 pub fn run_node(options: &NodeOptions) -> Result<()> {
     let should_exit_immediately = register_immediate_exit()?;
+    let has_reload_request = register_reload_flag()?;
     let addresses = options.resolve_addresses()?;
     let credentials = options.shared.credentials_file.as_deref().map(keys::load_credentials).transpose()?;
-    let cluster_key = keys::load_cluster_key(&options.shared)?;
-    let tls_files = options.tls_cert_file.as_deref().zip(options.tls_key_file.as_deref());
-    let tls_acceptor = tls_files.map(|(certificate, key)| keys::load_tls_acceptor(certificate, key)).transpose()?;
+    let cluster_key = options.shared.cluster_key_file.as_deref().map(read_cluster_key).transpose()?;
+    let certificate_source = options.get_certificate_source(&addresses);
+    let certificate =
+        certificate_source.map(|source| ApiCertificate::from_source(source, cluster_key.clone())).transpose()?;
+    let tls_acceptor = certificate.clone().map(ApiCertificate::create_acceptor).transpose()?;
+    let cluster_key = cluster_key.map(|key| if credentials.is_some() { key } else { key.derive_unsigned_api_key() });
+    if options.uses_tls_by_default() {
+        tls_upgrade::check_tls_default(&options.data_dir)?;
+    }
     let thread_count = options.get_thread_count();
     let active_count = options.get_active_shard_count();
     let stored_count = count_stored_shards(&options.data_dir)
@@ -106,8 +118,11 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
 
     let directory_id = backup::read_directory_id(&options.data_dir)
         .with_context(|| format!("cannot read the metadata of --data-dir {}", options.data_dir.display()))?;
-    let shared =
-        Arc::new(SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone(), directory_id));
+    let mut shared =
+        SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone(), directory_id);
+    shared.init_token_digest = cluster_key.as_ref().and_then(ClusterKey::get_init_token_digest);
+    shared.api_certificate = certificate;
+    let shared = Arc::new(shared);
     let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
     let address_check = transports[0].create_address_check();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
@@ -180,6 +195,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
                 "waiting to join a cluster; for a new one, run `coppice init --endpoint {}`",
                 addresses.api_url
             );
+        }
+        if let Some(certificate) = shared.api_certificate.clone() {
+            tokio::spawn(certificate.run_reloads(has_reload_request));
         }
         if let Some(store) = credentials {
             tokio::spawn(keys::reload_credentials(store));

@@ -1,7 +1,7 @@
 //! The HTTP routes outside the DynamoDB protocol.
 //!
-//! `/health` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no table
-//! name, key or item. The console's files are constants. Every other route is authenticated.
+//! `/health`, `/live` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no
+//! table name, key or item. The console's files are constants. Every other route is authenticated.
 
 use super::backup::BackupHost;
 use super::shared::{CoreInput, SharedState};
@@ -10,9 +10,12 @@ use crate::report::StatusWithBackup;
 use coppicedb_api::{OtherRequest, OtherResponse, Role};
 use coppicedb_backup::{BackupError, Request as BackupRequest};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
+use coppicedb_rpc::InitTokenDigest;
 use serde::Serialize;
 use serde_json::{Map, Value, json};
 
+/// HTTP's "Precondition Required".
+pub const INIT_TOKEN_REQUIRED_STATUS: u16 = 428;
 const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
 const STOPPING_MESSAGE: &str = "the node is stopping";
 
@@ -28,6 +31,11 @@ pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, reques
             Ok(AdminResponse::Health(health)) if !health.is_ready => create_json_response(503, &health),
             result => create_admin_response(result),
         },
+        // A shard that has stopped running turns does not answer, whatever the state of the cluster.
+        ("GET", "/live") => match fetch_health(shared).await {
+            Ok(_) => create_json_response(200, &json!({ "is_live": true })),
+            result => create_admin_response(result),
+        },
         ("GET", "/metrics") => OtherResponse {
             status: 200,
             content_type: "text/plain; version=0.0.4; charset=utf-8",
@@ -35,18 +43,21 @@ pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, reques
             body: metrics::format_metrics(
                 shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await,
                 backup.fetch_status().await,
+                shared.api_certificate.as_ref().and_then(|certificate| certificate.get_expiry_time()),
             )
             .into(),
         },
         ("GET", path) if let Some(response) = console::find_file(path) => response,
         (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
-            (None, _) => {
-                create_error_response(404, "the routes are POST /, /console, /health, /metrics and /admin/OPERATION")
-            }
+            (None, _) => create_error_response(
+                404,
+                "the routes are POST /, /console, /health, /live, /metrics and /admin/OPERATION",
+            ),
             (Some(_), Err(message)) => create_error_response(403, &message),
             (Some(_), Ok(_)) if method != "POST" => create_error_response(405, "an admin request must use POST"),
             (Some(operation), Ok(role)) => match parse_admin_request(operation, request.body) {
-                Ok(request) => match role.require_role(get_required_role(&request), operation) {
+                Ok((request, token_digest)) => match role.require_role(get_required_role(&request), operation) {
+                    Ok(()) if let Some(refusal) = check_init_token(shared, &request, token_digest) => refusal,
                     Ok(()) => serve_operator(shared, backup, request).await,
                     Err(message) => create_error_response(403, &message),
                 },
@@ -72,6 +83,25 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
     }
 }
 
+/// Returns the refusal of a step of `init` whose token, with `token_digest`, is not that of the cluster key.
+fn check_init_token(
+    shared: &SharedState,
+    request: &OperatorRequest,
+    token_digest: Option<InitTokenDigest>,
+) -> Option<OtherResponse> {
+    let expected_digest = shared.init_token_digest?;
+    match request {
+        OperatorRequest::Admin(AdminRequest::Init) => Some(create_error_response(
+            INIT_TOKEN_REQUIRED_STATUS,
+            "this node's cluster key has an init token; run `coppice init --init-token-file FILE`",
+        )),
+        OperatorRequest::Admin(AdminRequest::InitStep { .. }) if token_digest != Some(expected_digest) => {
+            Some(create_error_response(400, "the init token does not belong to this node's --cluster-key-file"))
+        }
+        _ => None,
+    }
+}
+
 /// A request that is not listed here needs an admin.
 fn get_required_role(request: &OperatorRequest) -> Role {
     match request {
@@ -91,8 +121,9 @@ fn get_required_role(request: &OperatorRequest) -> Role {
     }
 }
 
-/// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty.
-fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<OperatorRequest> {
+/// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty. Also returns the
+/// digest of the parameter `init_token`.
+fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(OperatorRequest, Option<InitTokenDigest>)> {
     let operation = operation.replace('-', "_");
     // The items of a salvage have the limit of any HTTP body.
     let is_within_limit = body.len() <= MAX_ADMIN_BODY_BYTES || operation == "salvage_step";
@@ -100,11 +131,13 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<OperatorR
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
     let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
     fields.insert("operation".into(), operation.into());
-    Ok(if is_backup_request {
+    let token_digest = fields.remove("init_token").as_ref().and_then(Value::as_str).map(InitTokenDigest::from_token);
+    let request = if is_backup_request {
         OperatorRequest::Backup(serde_json::from_value(fields.into())?)
     } else {
         OperatorRequest::Admin(serde_json::from_value(fields.into())?)
-    })
+    };
+    Ok((request, token_digest))
 }
 
 async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult {

@@ -1,11 +1,13 @@
 //! What the threads of a process share. Everything here is either a mailbox or changes rarely.
 
+use super::api_certificate::ApiCertificate;
 use super::mailbox::Mailbox;
 use super::metrics::{MetricsWriter, RequestMetrics};
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, GroupId, MonotonicTime, PeerAddress};
+use coppicedb_rpc::InitTokenDigest;
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -153,6 +155,10 @@ pub struct SharedState {
     pub directory_id: u64,
     /// See [`coppicedb_backup::Host::has_changed_address`]. Shard 0 sets it when it opens.
     pub has_changed_address: AtomicBool,
+    /// Set if `init` needs the token of the cluster key.
+    pub init_token_digest: Option<InitTokenDigest>,
+    /// Set if the API uses TLS.
+    pub api_certificate: Option<Arc<ApiCertificate>>,
 }
 
 impl SharedState {
@@ -169,7 +175,16 @@ impl SharedState {
             shards[index].api_threads.push(ApiThreadState::default());
         }
         let has_changed_address = AtomicBool::new(false);
-        Self { shards, active_shard_count, started_at: Instant::now(), peer_address, directory_id, has_changed_address }
+        Self {
+            shards,
+            active_shard_count,
+            started_at: Instant::now(),
+            peer_address,
+            directory_id,
+            has_changed_address,
+            init_token_digest: None,
+            api_certificate: None,
+        }
     }
 
     /// Includes the retired shards.

@@ -78,7 +78,7 @@ fn create_copied_cluster() -> Sandbox {
     create_key(&sandbox, ORIGINAL_KEY_FILE);
     let nodes = start_nodes(&sandbox, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE);
     let url = sandbox.get_url(0);
-    sandbox.expect_success(&format!("init --endpoint {url}"));
+    sandbox.expect_success(&format!("init --endpoint {url} --init-token-file original.init-token"));
     wait_until("every node has replicas", || {
         let status = sandbox.query_json(&url, "status");
         let nodes = status["nodes"].as_array().into_iter().flatten();

@@ -91,3 +91,21 @@ fn test_two_zones_get_a_warning() {
     sandbox.expect_success(&format!("init --endpoint {}", sandbox.get_url(0)));
     assert!(std::fs::read_to_string(sandbox.get_path("commands.log")).unwrap().contains("only two zones"));
 }
+
+#[test]
+fn test_waiting_node_is_live_survives_sighup_and_exports_the_metrics_of_alerts() {
+    let sandbox = Sandbox::new();
+    let mut node = sandbox.spawn_node(0, "");
+    let url = sandbox.get_url(0);
+    wait_for_health(&url, 503, "coppice init");
+    node.send_signal(Signal::HUP);
+    assert_eq!(send_get(&url, "/live").unwrap().0, 200);
+    for name in [
+        "coppice_latest_restorable_time_seconds",
+        r#"coppice_request_errors_total{type="InternalServerError"}"#,
+        r#"coppice_request_errors_total{type="ThrottlingException"}"#,
+    ] {
+        assert_eq!(crate::harness::fetch_metric(&url, name), 0.0);
+    }
+    assert!(node.signal_and_wait(Signal::TERM).success());
+}

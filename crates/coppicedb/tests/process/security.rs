@@ -1,5 +1,8 @@
 //! Access keys, the cluster key and TLS.
 
+mod init_token;
+mod tls;
+
 use crate::client::{Client, send_get};
 use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
 use coppicedb_api::{AccessKey, Credentials, Role};
@@ -18,12 +21,21 @@ fn list_tables(cluster: &Cluster, access_key: Option<AccessKey>) -> Result<(), S
 fn test_keygen_writes_private_files_once() {
     let sandbox = Sandbox::new();
     sandbox.expect_success("keygen");
-    for name in ["credentials", "cluster.key"] {
+    for name in ["credentials", "cluster.key", "cluster.init-token"] {
         assert_eq!(fs::metadata(sandbox.get_path(name)).unwrap().permissions().mode() & 0o777, 0o600);
     }
     sandbox.expect_failure("keygen", "never overwritten");
     sandbox.expect_success("keygen --access-key-only --role admin --credentials-file new-credentials");
     Credentials::load(&sandbox.get_path("new-credentials")).unwrap();
+}
+
+#[test]
+fn test_keygen_names_the_profile_of_an_added_key() {
+    let sandbox = Sandbox::new();
+    sandbox.expect_success("keygen --access-key-only --role read-write --profile game");
+    let text = fs::read_to_string(sandbox.get_path("credentials")).unwrap();
+    assert!(text.contains("[game]") && !text.contains("[default]"), "the profile has another name");
+    Credentials::load(&sandbox.get_path("credentials")).unwrap();
 }
 
 #[test]

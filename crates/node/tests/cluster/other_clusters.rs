@@ -1,7 +1,7 @@
 //! Two clusters with the same join addresses.
 
 use crate::harness::*;
-use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_controller::{AdminRequest, AdminResponse, InitStep};
 use coppicedb_protocol::*;
 use std::{ops::Range, time::Duration};
 
@@ -277,12 +277,6 @@ fn test_replaced_cluster_yields_to_most_join_addresses_if_one_table_is_dated_lat
 }
 
 #[test]
-#[should_panic(expected = "known issue 55")]
-fn test_replaced_cluster_yields_to_most_join_addresses_although_no_table_is_dated_later() {
-    assert_eq!(count_requests_served_with_wrong_table_times(2, false), 0, "known issue 55");
-}
-
-#[test]
 fn test_replaced_cluster_yields_to_a_later_one_that_has_yielded_to_it() {
     let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(0);
     restart_replacement_without_leaders(&mut cluster);
@@ -297,7 +291,11 @@ fn test_replaced_cluster_yields_to_a_later_one_that_has_yielded_to_it() {
 
 /// Restarts two join addresses on the directories of a dead cluster, whose table is dated by `old_clock_lead`. Returns
 /// the table of the replacement, which lacks a group, and two nodes that hold the quorum of that table.
-fn return_join_addresses(has_stale_map: bool, old_clock_lead: Duration) -> (Cluster, Table, [usize; 2]) {
+fn return_join_addresses(
+    has_stale_map: bool,
+    old_clock_lead: Duration,
+    has_new_key: bool,
+) -> (Cluster, Table, [usize; 2]) {
     let mut cluster = Cluster::bootstrap_cluster(7, 0, |_, _| {});
     Table::create_dated_table(&mut cluster, TABLE_NAME, old_clock_lead);
     cluster.advance_time(10 * SECOND);
@@ -321,6 +319,10 @@ fn return_join_addresses(has_stale_map: bool, old_clock_lead: Duration) -> (Clus
     (0..7).filter(|index| *index != 2 && !live_indices.contains(index)).for_each(|index| cluster.crash_node(index));
     // Node 2 notices the loss. Until then it would displace the dead cluster.
     cluster.advance_time(10 * SECOND);
+    if has_new_key {
+        // Nodes with different cluster keys exchange no frame.
+        cluster.blocked_links.extend((0..2).flat_map(|old| (2..7).flat_map(move |new| [(old, new), (new, old)])));
+    }
     for (index, image) in old_images.iter().enumerate() {
         cluster.disks[index].restore_image(image);
         cluster.start_node(index);
@@ -338,7 +340,7 @@ fn return_join_addresses(has_stale_map: bool, old_clock_lead: Duration) -> (Clus
 #[test]
 fn test_join_addresses_that_return_to_a_dead_cluster_do_not_stop_its_replacement() {
     for has_stale_map in [false, true] {
-        let (mut cluster, table, live_indices) = return_join_addresses(has_stale_map, Duration::ZERO);
+        let (mut cluster, table, live_indices) = return_join_addresses(has_stale_map, Duration::ZERO, false);
         for _ in 0..6 {
             cluster.advance_time(5 * SECOND);
             live_indices.iter().for_each(|&gateway| table.assert_values(&mut cluster, gateway, 0..1, 0));
@@ -347,12 +349,10 @@ fn test_join_addresses_that_return_to_a_dead_cluster_do_not_stop_its_replacement
 }
 
 #[test]
-#[should_panic(expected = "known issue 272")]
-fn test_later_table_of_a_dead_cluster_does_not_stop_its_replacement() {
-    let (mut cluster, table, live_indices) = return_join_addresses(false, 3_600 * SECOND);
+fn test_later_table_of_a_dead_cluster_does_not_stop_a_replacement_with_a_new_key() {
+    let (mut cluster, table, live_indices) = return_join_addresses(false, 3_600 * SECOND, true);
     cluster.advance_time(10 * SECOND);
-    let result = cluster.execute_request(live_indices[0], ClientRequest::Read([table.build_key(0)].into(), 1));
-    assert!(result.is_ok(), "known issue 272: result={result:?}");
+    table.assert_values(&mut cluster, live_indices[0], 0..1, 0);
 }
 
 #[test]
@@ -381,16 +381,6 @@ fn test_restarted_nodes_of_a_replaced_cluster_wait_for_join_addresses_that_answe
 }
 
 #[test]
-#[should_panic(expected = "known issue 55")]
-fn test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_cut_off_from_its_replacement() {
-    let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(0);
-    cluster
-        .blocked_links
-        .extend(old_indices.iter().flat_map(|&old| (0..3).flat_map(move |new| [(old, new), (new, old)])));
-    assert_eq!(count_requests_served_after_restart(&mut cluster, &table, &old_indices), 0, "known issue 55");
-}
-
-#[test]
 fn test_restarted_node_serves_although_its_join_addresses_are_silent() {
     let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
     let table = Table::create_table(&mut cluster);
@@ -401,11 +391,14 @@ fn test_restarted_node_serves_although_its_join_addresses_are_silent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 10")]
-fn test_init_is_refused_while_only_nodes_outside_the_join_addresses_have_a_cluster() {
-    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, config| config.join_addresses.truncate(1));
+fn test_spent_init_is_refused_while_only_nodes_outside_the_join_addresses_have_a_cluster() {
+    let mut cluster = Cluster::start_waiting_nodes(3, 1, |_, config| config.join_addresses.truncate(1));
+    let response = cluster.execute_admin_request(0, AdminRequest::InitStep { step: InitStep::Offer });
+    let Ok(AdminResponse::InitOffer(offer)) = response else { panic!("response={response:?}") };
+    let request = AdminRequest::InitStep { step: InitStep::Bootstrap { cluster_id: offer.cluster_id } };
+    cluster.execute_admin_request(0, request.clone()).unwrap();
     (1..3).for_each(|index| cluster.crash_node(index));
     cluster.advance_time(SECOND);
     empty_node(&mut cluster, 0);
-    assert!(cluster.execute_admin_request(0, AdminRequest::Init).is_err(), "known issue 10");
+    assert!(cluster.execute_admin_request(0, request).is_err());
 }

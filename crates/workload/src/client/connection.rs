@@ -3,16 +3,15 @@
 //! Invariant: a connection carries one request at a time, and returns to the pool only after a complete response.
 
 use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Instant;
 
 use anyhow::{Context as _, Result, ensure};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
 use super::buffer::PooledBuffer;
+use super::stream::{Stream, TlsTarget};
 
 const INITIAL_READ_BYTES: usize = 16 << 10;
 /// Twice DynamoDB's largest response.
@@ -23,18 +22,35 @@ pub(crate) struct Endpoint {
     /// The value of the `host` header.
     pub authority: String,
     addresses: Vec<SocketAddr>,
+    tls_target: Option<TlsTarget>,
 }
 
 impl Endpoint {
-    pub fn resolve_url(url: &str) -> Result<Self> {
+    pub fn resolve_url(url: &str, connector: &TlsConnector) -> Result<Self> {
         let uri: http::Uri =
             url.trim().parse().with_context(|| format!("--endpoints contains the invalid URL {url:?}"))?;
-        let authority = uri.authority().filter(|_| uri.scheme_str() == Some("http") && uri.path() == "/");
-        let authority =
-            authority.with_context(|| format!("--endpoints contains {url:?}; expected http://HOST:PORT"))?;
-        let address = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
+        let is_tls = uri.scheme_str() == Some("https");
+        let authority = uri.authority().filter(|_| (is_tls || uri.scheme_str() == Some("http")) && uri.path() == "/");
+        let authority = authority
+            .with_context(|| format!("--endpoints contains {url:?}; expected http://HOST:PORT or https://HOST:PORT"))?;
+        let address = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 }));
         let addresses = address.to_socket_addrs().with_context(|| format!("cannot resolve the endpoint {url:?}"))?;
-        Ok(Self { authority: authority.to_string(), addresses: addresses.collect() })
+        let server_name = is_tls.then(|| authority.host().trim_matches(['[', ']']).to_owned().try_into()).transpose();
+        let server_name = server_name.with_context(|| format!("no certificate can have the host of {url:?}"))?;
+        let tls_target = server_name.map(|server_name| TlsTarget { connector: connector.clone(), server_name });
+        Ok(Self { authority: authority.to_string(), addresses: addresses.collect(), tls_target })
+    }
+
+    /// Fails if the server answers, but TLS refuses it, which no retry changes.
+    pub async fn check_handshake(&self) -> Result<()> {
+        let Some(tls_target) = &self.tls_target else { return Ok(()) };
+        match tokio::time::timeout(PROBE_TIMEOUT, Stream::open_connection(&self.addresses, Some(tls_target))).await {
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => Err(error).context(format!(
+                "the TLS handshake with endpoint={} failed; check its scheme and host, and --ca-file",
+                self.authority
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub fn refuses_connections(&self) -> bool {
@@ -48,7 +64,7 @@ impl Endpoint {
 /// One thread's connections to one endpoint.
 #[derive(Default)]
 pub(super) struct ConnectionPool {
-    pub idle_streams: RefCell<Vec<TcpStream>>,
+    pub idle_streams: RefCell<Vec<Stream>>,
     pub in_flight_count: Cell<u32>,
     /// Set after a connection error: other endpoints are preferred until then.
     pub avoid_until: Cell<Option<Instant>>,
@@ -56,20 +72,17 @@ pub(super) struct ConnectionPool {
 
 impl ConnectionPool {
     /// Returns the most recently used connection, or a new one.
-    pub async fn take_stream(&self, endpoint: &Endpoint) -> io::Result<TcpStream> {
+    pub async fn take_stream(&self, endpoint: &Endpoint) -> io::Result<Stream> {
         if let Some(stream) = self.pop_open_stream() {
             return Ok(stream);
         }
-        let stream = TcpStream::connect(endpoint.addresses.as_slice()).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
+        Stream::open_connection(&endpoint.addresses, endpoint.tls_target.as_ref()).await
     }
 
-    /// Skips connections that the server closed while they were idle. An open one costs no system call here.
-    fn pop_open_stream(&self) -> Option<TcpStream> {
+    /// Skips connections that the server closed while they were idle.
+    fn pop_open_stream(&self) -> Option<Stream> {
         let mut streams = self.idle_streams.borrow_mut();
-        std::iter::from_fn(|| streams.pop())
-            .find(|stream| stream.try_read(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock))
+        std::iter::from_fn(|| streams.pop()).find_map(|mut stream| stream.is_open().then_some(stream))
     }
 }
 
@@ -82,18 +95,18 @@ pub(super) struct ResponseHead {
 
 /// Sends `request` and reads the whole response into `response`. No buffer is held while the server works.
 pub(super) async fn exchange_messages(
-    stream: &mut TcpStream,
+    stream: &mut Stream,
     request: PooledBuffer,
     response: &mut PooledBuffer,
 ) -> Result<ResponseHead> {
-    stream.write_all(&request).await?;
+    stream.send_bytes(&request).await?;
     drop(request);
-    poll_fn(|context| stream.poll_read_ready(context)).await?;
+    stream.wait_until_readable().await?;
     *response = PooledBuffer::take_from_pool();
     let response: &mut Vec<u8> = response;
     response.reserve(INITIAL_READ_BYTES);
     let head = loop {
-        ensure!(stream.read_buf(response).await? > 0, "the connection closed before the response");
+        ensure!(stream.receive_bytes(response).await? > 0, "the connection closed before the response");
         if let Some(head) = parse_response_head(response)? {
             break head;
         }
@@ -101,7 +114,7 @@ pub(super) async fn exchange_messages(
     // One spare byte makes the last read a short one, which tells the runtime that the socket is drained.
     response.reserve((head.total_length + 1).saturating_sub(response.len()));
     while response.len() < head.total_length {
-        ensure!(stream.read_buf(response).await? > 0, "the connection closed inside the response");
+        ensure!(stream.receive_bytes(response).await? > 0, "the connection closed inside the response");
     }
     Ok(head)
 }

@@ -7,6 +7,7 @@ mod buffer;
 mod connection;
 mod error;
 mod signing;
+mod stream;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -23,6 +24,7 @@ pub(crate) use error::CallError;
 use error::{Certainty, TryError};
 use signing::RequestSigner;
 pub(crate) use signing::SigningConfig;
+pub(crate) use stream::create_tls_connector;
 
 use crate::context::{Context, lock_mutex};
 
