@@ -169,7 +169,7 @@ def parse_address(text: str) -> tuple[str, int]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=["create", "load", "probe", "expiry", "final", "restored"])
-    parser.add_argument("--endpoints", required=True, help="comma-separated http:// URLs")
+    parser.add_argument("--endpoints", required=True, help="comma-separated URLs, all http:// or all https://")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
     parser.add_argument("--name", help="unique among the clients of a run (default: the command)")
