@@ -6,7 +6,7 @@ use coppicedb_protocol::{
     ClusterMap, ClusterSettings, GroupId, GroupLoad, GroupRequest, LogIndex, NodeId, NodeRecord, PeerAddress, Term,
 };
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// The identity and command-line settings of a node.
 #[derive(Clone, Debug)]
@@ -81,6 +81,9 @@ pub trait LocalNode {
 
     /// Returns all the node's replicas. Called only for admin requests.
     fn list_replicas(&self) -> Vec<HostedReplica>;
+
+    /// Returns the nodes that the node's replicas have as members of their groups.
+    fn list_replica_peers(&self) -> BTreeSet<NodeId>;
 
     /// Returns the space of the data disk.
     fn get_disk_space(&self) -> DiskSpace;

@@ -15,9 +15,10 @@ mod topology;
 mod versioned_map;
 
 pub use admin::blocked_moves::{BlockCause, BlockedMove, MoveKind};
+pub use admin::history_conflicts::{HistoryConflict, HistoryConflictKind};
 pub use admin::types::*;
 pub use agent::Agent;
 pub use controller::{Controller, LONG_POLL_TIMEOUT};
 pub use failure_domains::DomainLevel;
 pub use interface::*;
-pub use messages::encode_catalog_request;
+pub use messages::{encode_catalog_request, is_map_request};

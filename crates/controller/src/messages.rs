@@ -10,6 +10,16 @@ use coppicedb_protocol::{
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
 
+/// What the controller needs, besides the position of a node's map, to decide whether it answers that node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct NodeHistory {
+    pub peer_address: PeerAddress,
+    /// Those of the node's map.
+    pub controller_members: Vec<NodeId>,
+    /// The node has replicas, or is a data node of its own map.
+    pub can_have_replicas: bool,
+}
+
 /// A node's state. Its first report registers it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
@@ -17,8 +27,7 @@ pub(crate) struct Report {
     pub map_position: MapPosition,
     /// Identifies the history in which the node got its replicas and `removed_nodes`.
     pub membership_position: MapPosition,
-    /// Those of the node's map.
-    pub controller_members: Vec<NodeId>,
+    pub history: NodeHistory,
     pub disk: DiskSpace,
     pub usage: ThreadUsage,
     /// The node's process is shutting down cleanly. Only its first shard says so.
@@ -29,8 +38,9 @@ pub(crate) struct Report {
 }
 
 /// What a node already knows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Watch {
+    pub history: NodeHistory,
     pub node_id: NodeId,
     pub map_position: MapPosition,
     pub is_fully_replicated: bool,
@@ -62,6 +72,13 @@ pub fn encode_catalog_request(request: CatalogRequest) -> GroupRequest {
     ControllerRequest::Catalog(request).to_group_request()
 }
 
+/// Returns whether `request` to the controller group asks for the map. The controller compares the histories itself,
+/// because its answer replaces a map that a rollback has abandoned.
+pub fn is_map_request(request: &GroupRequest) -> bool {
+    let GroupRequest::Internal(bytes) = request else { return false };
+    matches!(decode(bytes), Ok(ControllerRequest::Report(_) | ControllerRequest::Watch(_)))
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Update {
     pub map_position: MapPosition,
@@ -74,6 +91,8 @@ pub(crate) struct Update {
     pub report_interval: Duration,
     /// A node that leads more load reports at the shortest interval.
     pub frequent_report_load: f64,
+    /// The nodes that are not registered because of their history.
+    pub refused_addresses: Vec<PeerAddress>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +159,8 @@ pub(crate) enum PeerMessage {
     ProbeReply {
         nonce: u64,
         address: PeerAddress,
+        /// The sender's map has a data node outside the receiver's process.
+        has_other_data_node: bool,
     },
     /// Ends the reservations of an `init` request that has failed.
     Release {
@@ -163,6 +184,14 @@ pub(crate) enum PeerMessage {
         cluster_id: u64,
         conflict: Conflict,
     },
+    /// A shard whose map is at this position asks its shard 0 to leave the rejoining state. Answered by `Activated`.
+    Activate(MapPosition),
+    /// Shard 0 has durably left that state. The delta is what the receiver's map lacks.
+    Activated(Option<MapDelta>),
+    /// Another shard has found that the process runs on a copy from before its cluster grew.
+    OldCopy,
+    /// The controller, whose map is at this position, does not register the receiver.
+    RegistrationRefusal(MapPosition),
 }
 
 /// A part of an admin request, for one node.
@@ -207,4 +236,8 @@ pub(crate) struct NodeDescription {
     pub replicas: Vec<HostedReplica>,
     pub degradation: Option<Degradation>,
     pub is_clock_unsynchronized: bool,
+    /// The node runs on a copy from before its cluster grew, so it describes no group and no replica.
+    pub is_old_copy: bool,
+    /// One of these must answer the node before it accepts the unknown nodes that contact it.
+    pub awaited_known_nodes: Vec<NodeId>,
 }

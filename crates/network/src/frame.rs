@@ -4,14 +4,14 @@
 //! messages.
 
 use bytes::{Buf, BufMut, Bytes};
-use coppicedb_protocol::{DecodeError, MonotonicTime, NodeId, PeerAddress, Timestamp};
+use coppicedb_protocol::{DecodeError, HistoryStamp, MonotonicTime, NodeId, PeerAddress, Timestamp};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Changes whenever the encoding of a header or of any message does; see `docs/internals/formats.md`.
 const FORMAT_VERSION: u8 = 9;
-const HEADER_FIELD_COUNT: usize = 7;
+const HEADER_FIELD_COUNT: usize = 9;
 /// The size of an encoded [`Header`], with the version byte.
 pub const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
 
@@ -30,16 +30,27 @@ pub struct Header {
     pub sent_at: MonotonicTime,
     /// The sender's hybrid clock.
     pub clock: Timestamp,
-    /// The version of the sender's cluster map.
-    pub map_version: u64,
+    /// The version and the history of the sender's cluster map.
+    pub history: HistoryStamp,
 }
 
 impl Header {
     /// Overwrites the first [`HEADER_BYTES`] of `frame`.
     pub fn write_to(self, mut frame: &mut [u8]) {
-        let Self { cluster_id, sender, receiver, incarnation, sent_at, clock, map_version } = self;
+        let Self { cluster_id, sender, receiver, incarnation, sent_at, clock, history } = self;
+        let HistoryStamp { map_version, epoch_id, epoch_end_version } = history;
         frame.put_u8(FORMAT_VERSION);
-        for field in [cluster_id, sender.0, receiver.0, incarnation, sent_at.0, clock.0, map_version] {
+        for field in [
+            cluster_id,
+            sender.0,
+            receiver.0,
+            incarnation,
+            sent_at.0,
+            clock.0,
+            map_version,
+            epoch_id,
+            epoch_end_version,
+        ] {
             frame.put_u64_le(field);
         }
     }
@@ -57,7 +68,11 @@ impl Header {
             incarnation: fields.get_u64_le(),
             sent_at: MonotonicTime(fields.get_u64_le()),
             clock: Timestamp(fields.get_u64_le()),
-            map_version: fields.get_u64_le(),
+            history: HistoryStamp {
+                map_version: fields.get_u64_le(),
+                epoch_id: fields.get_u64_le(),
+                epoch_end_version: fields.get_u64_le(),
+            },
         };
         Some((header, messages))
     }

@@ -8,10 +8,11 @@ use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
-    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, decode, encode,
+    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeId, decode,
+    encode,
 };
 use coppicedb_replica::{GroupStatus, ReplicaHost};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The node record under which the agent's state is stored.
 pub(crate) const AGENT_RECORD_KEY: &str = "agent";
@@ -50,6 +51,10 @@ impl LocalNode for LocalView<'_> {
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()
     }
 
+    fn list_replica_peers(&self) -> BTreeSet<NodeId> {
+        self.host.list_replica_peers()
+    }
+
     fn get_disk_space(&self) -> DiskSpace {
         let statistics = self.host.get_storage().get_statistics();
         DiskSpace {
@@ -71,12 +76,15 @@ impl Node {
 
     /// Calls the agent and executes what it asks for.
     pub(crate) fn run_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
+        self.agent.set_has_replicas(self.host.has_replicas());
         action(
             &mut self.agent,
             self.now,
             &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
         );
         self.host.allow_leading_alone(self.agent.can_lead_alone());
+        self.host.allow_finishing_rejoin(self.agent.can_finish_rejoin());
+        self.host.allow_first_replica(self.agent.can_accept_replica());
         self.host.set_placement_time(self.agent.get_map_time());
         for output in self.agent.take_outputs() {
             match output {
@@ -119,6 +127,11 @@ impl Node {
         let previous_position = self.map.get_position();
         if previous_position.epoch_id.is_some() && !map.descends_from(previous_position) {
             self.router.clear_routes();
+            // A deposed leader of the controller can replace the map with an ancestor.
+            if !self.map.descends_from(map.get_position()) {
+                self.router.abandon_requests(self.now);
+                self.peers.network.discard_unsent_frames();
+            }
         }
         self.router.apply_map(&map, self.now);
         self.recreated_tables.apply_map(&map, self.now);

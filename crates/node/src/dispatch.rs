@@ -1,14 +1,23 @@
 //! Passes each message of a peer, and each event of the network, to the component that handles it.
 //!
-//! Invariant: only agent messages are accepted from another cluster.
+//! Invariant: only agent messages are accepted from another cluster. [`crate::history_filter`] decides about the others.
 
 use crate::groups::{IncomingRequest, Requester};
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::node::Node;
-use coppicedb_network::{Deadline, NetworkEvent, ReceivedHeader, Sender};
-use coppicedb_protocol::{GroupError, GroupRequest, MonotonicTime, PeerAddress};
-use coppicedb_router::RouterMessage;
+use coppicedb_network::{Deadline, Header, NetworkEvent, ReceivedHeader, Sender};
+use coppicedb_protocol::{
+    GroupError, GroupRequest, HistoryComparison, HistoryStamp, MonotonicTime, NodeId, PeerAddress,
+};
+use coppicedb_router::{RouterMessage, TryId};
 use std::time::Duration;
+
+/// What the header of a frame says about the sender of its messages.
+#[derive(Clone, Copy)]
+pub(crate) struct Origin {
+    pub sender: Sender,
+    pub history: HistoryStamp,
+}
 
 impl Node {
     /// Queues the messages of a frame from the node that listens at `from`. A malformed frame is dropped whole.
@@ -17,31 +26,62 @@ impl Node {
         self.peers.network.decode_frame(from, frame, &mut self.inputs);
     }
 
-    pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Sender {
-        let header = received.get_header();
+    pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Origin {
+        let Header { clock, history, .. } = received.get_header();
         let is_from_grid = received.is_from_grid();
-        let sender = self.peers.network.handle_header(received);
-        let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = sender else { return sender };
-        self.clock.observe_timestamp(header.clock);
+        let origin = Origin { sender: self.peers.network.handle_header(received), history };
+        let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
+        self.clock.observe_timestamp(clock);
         self.handle_network_events();
         self.router.observe_frame(node_id);
         // A pull would dial the sender, and the controller's leader has each version first. The relay pulls it instead.
-        if header.map_version > self.map.version && !is_from_grid {
-            self.run_agent(|agent, now, _| agent.observe_map_version(now, node_id, header.map_version));
+        if history.map_version > self.map.version && !is_from_grid {
+            self.run_agent(|agent, now, _| agent.observe_map_version(now, node_id, history.map_version));
+        } else if !self.agent.is_data_node() && self.map.compare_history(history) == HistoryComparison::Different {
+            self.pull_maps_for_sender(node_id);
         }
-        sender
+        origin
     }
 
-    pub(crate) fn handle_message(&mut self, sender: Sender, message: Message) {
+    /// Handles a message of a frame, if its sender may send it.
+    pub(crate) fn handle_peer_message(&mut self, Origin { sender, history }: Origin, message: Message) {
         match (sender, message) {
-            (
-                Sender::Member(node_id),
-                Message::Request { try_id, request: GroupRequest::PollTask { task_id, payload }, .. },
-            ) => {
+            (_, Message::Agent(message)) => {
+                let has_same_history = self.has_same_history(history);
+                self.run_agent(|agent, now, node| agent.handle_message(now, node, &message, has_same_history));
+            }
+            (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
+                let term_confirmation = self.host.get_term_confirmation(read.group_id);
+                let message =
+                    Message::ReadFromFollower { gateway_id, gateway_history: history, term_confirmation, read };
+                if leader_id != self.get_node_id() {
+                    self.peers.send_message(leader_id, message);
+                }
+            }
+            (Sender::Member(node_id), mut message) => {
+                if self.admit_message(node_id, history, &mut message) {
+                    self.handle_message(node_id, message);
+                }
+            }
+            (Sender::Misdirected(node_id), Message::Request { try_id, group_id, .. }) => {
+                self.send_error(node_id, try_id, GroupError::NotLeader { leader: self.host.get_leader_node(group_id) });
+            }
+            (Sender::Misdirected(_) | Sender::Foreign, _) => {}
+        }
+    }
+
+    pub(crate) fn send_error(&mut self, node_id: NodeId, try_id: TryId, error: GroupError) {
+        self.peers.send_message(node_id, Message::Reply(self.peers.create_reply(try_id, Err(error))));
+    }
+
+    /// Handles an admitted message of `node_id`, which can be this node.
+    pub(crate) fn handle_message(&mut self, node_id: NodeId, message: Message) {
+        match message {
+            Message::Request { try_id, request: GroupRequest::PollTask { task_id, payload }, .. } => {
                 let response = self.poll_task(task_id, payload);
                 self.peers.send_message(node_id, Message::Reply(self.peers.create_reply(try_id, Ok(response))));
             }
-            (Sender::Member(node_id), Message::Request { try_id, group_id, deadline, term_confirmation, request }) => {
+            Message::Request { try_id, group_id, deadline, term_confirmation, request } => {
                 let deadline = match deadline {
                     Deadline::At { incarnation, time } if incarnation == self.peers.network.get_incarnation() => time,
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
@@ -52,44 +92,33 @@ impl Node {
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
-                let term_confirmation = self.host.get_term_confirmation(read.group_id);
-                self.peers.send_message(leader_id, Message::ReadFromFollower { gateway_id, term_confirmation, read });
-            }
-            (Sender::Member(_), Message::ReadFromFollower { gateway_id, term_confirmation, read }) => {
+            Message::ReadFromFollower { gateway_id, term_confirmation, read, .. } => {
                 let ForwardedRead { try_id, group_id, timeout, request } = read;
                 let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false };
                 let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, term_confirmation };
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            (Sender::Member(_), Message::Reply(Reply { try_id, result, queueing_delay_us })) => {
+            Message::Reply(Reply { try_id, result, queueing_delay_us }) => {
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());
                 self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));
             }
-            (Sender::Member(leader_id), Message::DelegatedReply(condition, reply)) => {
-                self.delegated_replies.push_reply(leader_id, condition, reply);
-            }
-            (Sender::Member(node_id), Message::Slowness(report)) => {
+            Message::DelegatedReply(condition, reply) => self.delegated_replies.push_reply(node_id, condition, reply),
+            Message::Slowness(report) => {
                 if self.slowness.handle_report(self.now, node_id, &report) {
                     self.publish_degradation();
                 }
             }
-            (Sender::Member(node_id), Message::Replica(message)) => self.host.handle_message(node_id, message),
-            (Sender::Member(_), Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt))) => {
+            Message::Replica(message) => self.host.handle_message(node_id, message),
+            Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt)) => {
                 self.groups.release_markers(group_id, attempt);
             }
-            (Sender::Member(node_id), Message::Router(message)) => {
+            Message::Router(message) => {
                 self.run_router(|router, context| router.handle_message(context, node_id, message));
             }
-            (_, Message::Agent(message)) => {
-                self.run_agent(|agent, now, node| agent.handle_message(now, node, &message))
+            Message::Agent(_) | Message::ReadThroughFollower { .. } => {
+                unreachable!("only a frame has message={message:?}")
             }
-            (Sender::Misdirected(node_id), Message::Request { try_id, group_id, .. }) => {
-                let result = Err(GroupError::NotLeader { leader: self.host.get_leader_node(group_id) });
-                self.peers.send_message(node_id, Message::Reply(self.peers.create_reply(try_id, result)));
-            }
-            (Sender::Misdirected(_) | Sender::Foreign, _) => {}
         }
     }
 

@@ -12,6 +12,7 @@ mod control;
 mod delegated_replies;
 mod dispatch;
 mod groups;
+mod history_filter;
 mod interface;
 mod message;
 mod node;

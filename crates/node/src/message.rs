@@ -3,7 +3,7 @@
 use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, NodeId};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, HistoryStamp, NodeId};
 use coppicedb_replica::{CommitCondition, ReplicaMessage, TermConfirmation};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub(crate) enum Message<R = GroupRequest> {
     /// Its second hop. The leader replies to the gateway.
     ReadFromFollower {
         gateway_id: NodeId,
+        /// From the header of the gateway's frame.
+        gateway_history: HistoryStamp,
         term_confirmation: Option<TermConfirmation>,
         read: ForwardedRead<R>,
     },

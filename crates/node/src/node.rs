@@ -7,6 +7,7 @@
 use crate::calls::CallOrigin;
 use crate::control::AGENT_RECORD_KEY;
 use crate::delegated_replies::DelegatedReplies;
+use crate::dispatch::Origin;
 use crate::groups::{GroupContext, LedGroups};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
@@ -94,6 +95,7 @@ impl Node {
 
         let slowness = SlownessMonitor::new(&replica, now);
         let mut rng = fastrand::Rng::with_seed(seed);
+        let is_disk_current = recovery.is_current;
         let host = ReplicaHost::open(storage, recovery, replica, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
         let id = host.get_node_id();
         let agent_config = AgentConfig {
@@ -142,6 +144,10 @@ impl Node {
         };
         node.store_join_addresses()?;
         node.apply_map(node.agent.get_map().clone());
+        if !is_disk_current {
+            // Its record is in the first log job, which writes the restart marker only after its sync.
+            node.agent.begin_rejoin(now);
+        }
         node.run_agent(|_, _, _| {});
         node.check_storage()?;
         Ok(node)
@@ -228,6 +234,9 @@ impl Node {
 
         self.host.set_entry_interval(self.peers.network.get_batch_interval());
         self.host.finish_turn(self.now, &mut self.replica_messages);
+        if self.host.take_blocked_rejoin() {
+            self.run_agent(|agent, now, _| agent.request_activation(now));
+        }
         for (node_id, message) in self.replica_messages.drain(..) {
             self.peers.send_message(node_id, Message::Replica(message));
             if let Some(report) = self.slowness.take_report(self.now, node_id) {
@@ -343,7 +352,7 @@ impl Node {
         let now = self.now;
         let map = &*self.map;
         let queueing_delay = self.peers.queueing_delay.get_delay();
-        let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, now };
+        let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, agent: &self.agent, now };
         action(&mut self.router, &mut RouterContext { now, queueing_delay, map, clock: &mut self.clock, transport });
     }
 
@@ -360,19 +369,19 @@ impl Node {
         } else if !self.deferred_inputs.is_empty() {
             inputs.splice(..0, std::mem::take(&mut self.deferred_inputs));
         }
-        let mut sender = Sender::Foreign;
+        let mut origin = Origin { sender: Sender::Foreign, history: Default::default() };
         let messages = inputs
             .iter()
             .filter_map(|input| if let Input::Peer(Received::Payload(message)) = input { Some(message) } else { None });
         self.preload_state(messages);
         for input in inputs.drain(..) {
             match input {
-                Input::Peer(Received::Header(header)) => sender = self.handle_header(header),
+                Input::Peer(Received::Header(header)) => origin = self.handle_header(header),
                 Input::Peer(Received::Link(message)) => {
                     self.peers.network.handle_link_message::<Message>(message);
                     self.handle_network_events();
                 }
-                Input::Peer(Received::Payload(message)) => self.handle_message(sender, message),
+                Input::Peer(Received::Payload(message)) => self.handle_peer_message(origin, message),
                 Input::Disconnect(address) => self.handle_lost_address(&address),
                 Input::Request { token, request, deadline } => self.start_request(token, request, deadline),
                 Input::Withdraw { token } => self.withdraw_calls(token),
@@ -419,7 +428,7 @@ impl Node {
             let mut has_worked = false;
             self.preload_state(self.peers.loopback.iter());
             while let Some(message) = self.peers.loopback.pop_front() {
-                self.handle_message(Sender::Member(self.get_node_id()), message);
+                self.handle_message(self.get_node_id(), message);
                 has_worked = true;
             }
             while let Some((id, output)) = self.groups.pop_released_output() {

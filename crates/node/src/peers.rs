@@ -2,6 +2,7 @@
 
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::queueing_delay::QueueingDelayMeter;
+use coppicedb_controller::Agent;
 use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
 use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId};
@@ -53,10 +54,21 @@ impl Peers {
     }
 }
 
+/// Returns whether `node_id` is a data node that this node's map or one of its replicas names.
+pub(crate) fn is_known_node(agent: &Agent, host: &ReplicaHost, node_id: NodeId) -> bool {
+    agent.is_known_by_map(node_id) || host.list_replica_peers().contains(&node_id)
+}
+
+/// Returns whether the replies of `node_id` are used.
+pub(crate) fn can_accept_replies(agent: &Agent, host: &ReplicaHost, node_id: NodeId) -> bool {
+    is_known_node(agent, host, node_id) || !agent.is_data_node()
+}
+
 /// The router's view of the node.
 pub(crate) struct RouterTransport<'a> {
     pub peers: &'a mut Peers,
     pub host: &'a ReplicaHost,
+    pub agent: &'a Agent,
     pub now: MonotonicTime,
 }
 
@@ -75,6 +87,9 @@ impl Transport for RouterTransport<'_> {
                 Message::Request { try_id, group_id, deadline, term_confirmation: None, request: request.clone() };
             self.peers.loopback.push_back(message);
             return Delivery::Executable;
+        }
+        if !can_accept_replies(self.agent, self.host, node_id) {
+            return Delivery::Unaddressable;
         }
         let term_confirmation = if request.is_item_read() { self.host.get_term_confirmation(group_id) } else { None };
         let max_delay = match request {

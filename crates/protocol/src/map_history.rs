@@ -16,6 +16,28 @@ pub struct MapPosition {
     pub epoch_id: Option<u64>,
 }
 
+/// One epoch of a node's map, by which a peer compares their histories.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryStamp {
+    /// The version of the sender's map.
+    pub map_version: u64,
+    /// The sender's epoch at the lower of `map_version` and the receiver's last seen version, or 0 if it has none there.
+    pub epoch_id: u64,
+    /// The last version of that epoch in the sender's map.
+    pub epoch_end_version: u64,
+}
+
+/// Whether two maps have the same epoch at the lower of their two versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HistoryComparison {
+    /// They do, so one descends from the other.
+    Same,
+    /// The stamp is for an earlier version of the receiver's map. The next one decides.
+    Outdated,
+    /// They do not, or the stamp's epoch is not among the receiver's.
+    Different,
+}
+
 /// The ids of the latest epochs, by their first version.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct MapEpochs(pub BTreeMap<u64, u64>);
@@ -46,6 +68,36 @@ impl ClusterMap {
     /// Returns whether the map at `position` is known to be this one or an ancestor of it.
     pub fn descends_from(&self, position: MapPosition) -> bool {
         position.version <= self.version && self.epochs.matches_position(position)
+    }
+
+    /// Returns the stamp for a peer whose map was last seen at `peer_version`, if it was seen at all.
+    pub fn create_history_stamp(&self, peer_version: Option<u64>) -> HistoryStamp {
+        let version = peer_version.map_or(self.version, |version| version.min(self.version));
+        let next_epoch = self.epochs.0.range(version + 1..).next();
+        HistoryStamp {
+            map_version: self.version,
+            epoch_id: self.epochs.find_epoch(version).map_or(0, |(_, id)| id),
+            epoch_end_version: next_epoch.map_or(self.version, |(first_version, _)| first_version - 1),
+        }
+    }
+
+    /// Compares this map with the one that `stamp` is from.
+    pub fn compare_history(&self, stamp: HistoryStamp) -> HistoryComparison {
+        let lower_version = self.version.min(stamp.map_version);
+        let epoch = self.epochs.find_epoch(lower_version.min(stamp.epoch_end_version));
+        if epoch.map_or(0, |(_, id)| id) != stamp.epoch_id {
+            HistoryComparison::Different
+        } else if stamp.epoch_end_version < lower_version {
+            HistoryComparison::Outdated
+        } else {
+            HistoryComparison::Same
+        }
+    }
+
+    /// Returns whether the two maps are known to have different epochs at the lower of their versions.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let (earlier, later) = if self.version <= other.version { (self, other) } else { (other, self) };
+        later.epochs.contradicts_position(earlier.get_position())
     }
 
     /// Returns the controller's voters as of its last report.

@@ -34,6 +34,13 @@ pub struct ReplicaMessage {
     pub(crate) body: Body,
 }
 
+impl ReplicaMessage {
+    /// Returns whether the message only asks for a report.
+    pub fn is_query(&self) -> bool {
+        matches!(self.body, Body::Query { .. })
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Raft {

@@ -89,6 +89,8 @@ struct Progress {
     deadline: MonotonicTime,
     last_error: GroupError,
     is_maybe_executed: bool,
+    /// Its table and group ids are from a map of another history, so it is never sent again.
+    is_obsolete: bool,
     redirect_count: u32,
     immediate_retry_count: u32,
     delay_count: u32,
@@ -173,6 +175,7 @@ impl Calls {
             deadline,
             last_error: GroupError::Expired,
             is_maybe_executed: false,
+            is_obsolete: false,
             redirect_count: 0,
             immediate_retry_count: 0,
             delay_count: 0,
@@ -218,10 +221,26 @@ impl Calls {
         }
     }
 
+    /// Stops sending every call but those to the controller, which name no table by its id.
+    pub fn mark_all_obsolete(&mut self) {
+        for (_, Call { request, progress, .. }) in &mut self.calls {
+            progress.is_obsolete =
+                progress.fixed_group_id != Some(GroupId::CONTROLLER) || !matches!(request, GroupRequest::Internal(_));
+        }
+    }
+
+    pub fn mark_obsolete(&mut self, index: usize) {
+        self.calls[index].progress.is_obsolete = true;
+    }
+
     pub fn send_call(&mut self, context: &mut RouterContext<'_>, index: usize) {
         let call = &self.calls[index];
         if context.now >= call.progress.deadline {
             return self.complete_call(index, Err(call.progress.last_error.clone()));
+        }
+        if call.progress.is_obsolete {
+            // An earlier try can be executed until the deadline.
+            return self.delayed_indices.push(Reverse((call.progress.deadline, index)));
         }
         if let Some(group_id) = call.progress.fixed_group_id {
             return self.send_try(context, index, Target::Group(group_id));

@@ -1,6 +1,7 @@
 //! Builds the responses to admin requests from the answers of nodes and groups.
 
 pub mod blocked_moves;
+pub(crate) mod history_conflicts;
 pub(crate) mod inspection;
 mod outline;
 pub(crate) mod processes;

@@ -133,5 +133,6 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
         is_superseded: false,
+        history_conflicts: Vec::new(),
     }
 }

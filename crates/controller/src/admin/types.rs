@@ -205,6 +205,9 @@ pub struct ClusterStatus {
     /// One of `conflicting_clusters` serves instead of this cluster.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_superseded: bool,
+    /// The nodes that exchange no data with their peers, because they have or may have another history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub history_conflicts: Vec<crate::HistoryConflict>,
 }
 
 /// One node of a [`ClusterStatus`].

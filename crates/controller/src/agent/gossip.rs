@@ -8,6 +8,7 @@
 //! node does, because a gateway can be the only peer that knows of a growth since its disk was copied.
 
 use super::Agent;
+use super::known_nodes::{DiskState, PeerKind};
 use crate::messages::PeerMessage;
 use crate::topology::{get_report_interval, list_named_nodes};
 use coppicedb_protocol::{
@@ -21,6 +22,8 @@ const SUCCESSOR_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_PULL_TIMEOUT_EXPONENT: u32 = 3;
+/// The most pulls that unknown nodes cause in one report interval, which grows with the size of the map.
+const UNKNOWN_PULLS_PER_REPORT: u32 = 5;
 
 #[derive(Default)]
 pub(super) struct Gossip {
@@ -28,6 +31,8 @@ pub(super) struct Gossip {
     pull_expires_at: MonotonicTime,
     unanswered_pull_count: u32,
     pull_address: Option<PeerAddress>,
+    next_unknown_pull_at: MonotonicTime,
+    unknown_pull_count: usize,
     next_join_ping_at: MonotonicTime,
     /// From this time until its first update, a restarted node suspects that all addresses in its map are outdated.
     rediscovery_at: Option<MonotonicTime>,
@@ -54,7 +59,8 @@ impl Agent {
             && !is_reply_due
             && let Some(node) = self.get_map().nodes.get(&peer)
         {
-            self.pull_map(now, &node.peer_address.clone(), version, self.is_in_gateway_process(node));
+            let kind = if self.is_in_gateway_process(node) { PeerKind::Gateway } else { PeerKind::Known };
+            self.pull_map(now, &node.peer_address.clone(), version, kind);
         }
     }
 
@@ -71,10 +77,35 @@ impl Agent {
         node.is_gateway_only && self.get_map().nodes.get(&node.process_id).is_none_or(|first| first.is_gateway_only)
     }
 
-    pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64, is_gateway: bool) {
-        if version > self.get_map().version && !(is_gateway && self.has_other_data_node()) {
+    pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64, kind: PeerKind) {
+        if version <= self.get_map().version || (kind == PeerKind::Gateway && self.has_other_data_node()) {
+            return;
+        }
+        if kind == PeerKind::Known || !self.is_data_node() {
             let known_position = self.get_map().get_position();
             self.start_pull(now, address, PeerMessage::PullMap { known_position });
+        } else if kind == PeerKind::UnknownDataNode || self.copy.state == DiskState::Rejoining {
+            self.handle_unknown_sender(now, address);
+        }
+    }
+
+    /// Notes that the node at `address` is unknown or may have another history, and pulls the maps that can tell. These
+    /// pulls can fail for as long as that node runs, so they do not delay those of [`Self::start_pull`].
+    pub fn handle_unknown_sender(&mut self, now: MonotonicTime, address: &PeerAddress) {
+        self.history_conflicts.unknown_contact_at = self.is_data_node().then_some(now);
+        let is_served_by_controller = !self.is_data_node() && self.is_controller_reachable(now);
+        if now < self.gossip.next_unknown_pull_at || is_served_by_controller || self.is_old_copy() {
+            return;
+        }
+        self.gossip.next_unknown_pull_at = now + get_report_interval(self.get_map()) / UNKNOWN_PULLS_PER_REPORT;
+        self.gossip.unknown_pull_count += 1;
+        let mut addresses = vec![address.clone()];
+        if self.copy.state != DiskState::Confirmed {
+            let index = self.gossip.unknown_pull_count % self.iterate_known_peers().count().max(1);
+            addresses.extend(self.iterate_known_peers().nth(index).map(|node| node.peer_address.clone()));
+        }
+        for address in addresses {
+            self.send_message(address, PeerMessage::PullMap { known_position: self.get_map().get_position() });
         }
     }
 
@@ -88,8 +119,18 @@ impl Agent {
         }
     }
 
+    /// An unknown data node whose position precedes all epochs could not tell that the map has another history.
+    pub(super) fn answer_pull(&mut self, kind: PeerKind, address: PeerAddress, known_position: MapPosition) {
+        if kind != PeerKind::UnknownDataNode || self.get_map().epochs.find_epoch(known_position.version).is_some() {
+            self.serve_map(address, known_position);
+        }
+    }
+
+    /// Sends the map if it is newer than `known_position`, or can have another history.
     pub(super) fn serve_map(&mut self, address: PeerAddress, known_position: MapPosition) {
-        if known_position.version < self.copy.get_shared_version() && self.can_admit(&address) {
+        let version = self.copy.get_shared_version();
+        let has_other_epoch = version > 0 && self.get_map().epochs.contradicts_position(known_position);
+        if (known_position.version < version || has_other_epoch) && self.can_admit(&address) {
             self.send_message(address, PeerMessage::Map(self.copy.versioned.build_delta_since(known_position)));
         }
     }

@@ -89,6 +89,8 @@ impl Agent {
         let has_joined = state.is_some() && map.tables.contains_key(&TableId::LEDGER);
         Some(if !self.is_in_cluster() {
             "the node is waiting for `coppice init`, or for a cluster at its --join addresses".into()
+        } else if let Some(problem) = self.find_history_problem() {
+            format!("the node is not in use: {problem}")
         } else if state == Some(NodeState::Removed) {
             "the node was removed from the cluster; start it with an empty data directory".into()
         } else if !has_joined && self.is_controller_reachable(now) {

@@ -8,9 +8,10 @@
 //! Invariant: the published map is unconfirmed unless it descends from one that the controller has sent this process.
 
 use super::Agent;
-use crate::AgentOutput;
+use super::known_nodes::{DiskState, PeerKind};
 use crate::messages::{Answer, PeerMessage, Query};
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
+use crate::{AgentOutput, LocalNode};
 use coppicedb_protocol::{
     ClusterMap, DecodeError, MapPosition, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode,
 };
@@ -23,11 +24,28 @@ const WRITE_INTERVAL_PER_RECORD: Duration = Duration::from_millis(4);
 /// The variant is the format version.
 #[derive(Serialize, Deserialize)]
 enum StoredCopy {
-    Version1 { map: MapDelta, removed_nodes: BTreeSet<NodeId> },
+    /// It is only decoded.
+    Version1 {
+        map: MapDelta,
+        removed_nodes: BTreeSet<NodeId>,
+    },
+    Version2 {
+        map: MapDelta,
+        removed_nodes: BTreeSet<NodeId>,
+        state: DiskState,
+    },
 }
 
 /// A `Remove` query that is answered once its removal is durable.
 type PendingAnswer = (PeerAddress, u64);
+
+/// The parts of a copy whose changes are written without delay.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct UrgentFacts {
+    state: DiskState,
+    epoch_id: Option<u64>,
+    has_own_node: bool,
+}
 
 #[derive(Default)]
 pub(super) struct MapCopy {
@@ -41,7 +59,11 @@ pub(super) struct MapCopy {
     controller_position: MapPosition,
     /// The position of the latest update whose map has this node, or else that of the stored map.
     pub membership_position: MapPosition,
+    pub state: DiskState,
+    pub durable_state: DiskState,
     durable_version: u64,
+    /// Those of the latest write, or else of the stored copy.
+    written_facts: UrgentFacts,
     has_unwritten_changes: bool,
     unwritten_answers: Vec<PendingAnswer>,
     /// The version and the answers of the write in progress.
@@ -50,12 +72,24 @@ pub(super) struct MapCopy {
 }
 
 impl MapCopy {
-    pub fn from_stored(stored: &[u8]) -> Result<Self, DecodeError> {
-        let StoredCopy::Version1 { map, removed_nodes } = decode(stored)?;
-        let mut copy = Self { removed_nodes, durable_version: map.header.version, ..Self::default() };
+    pub fn from_stored(stored: &[u8], own_id: NodeId) -> Result<Self, DecodeError> {
+        let (map, removed_nodes, state) = match decode(stored)? {
+            // It can be an old copy that has led alone.
+            StoredCopy::Version1 { map, removed_nodes } => (map, removed_nodes, DiskState::Active),
+            StoredCopy::Version2 { map, removed_nodes, state } => (map, removed_nodes, state),
+        };
+        let mut copy =
+            Self { removed_nodes, state, durable_state: state, durable_version: map.header.version, ..Self::default() };
         copy.versioned.apply_delta(map);
         copy.membership_position = copy.versioned.get_map().get_position();
+        copy.written_facts = copy.collect_urgent_facts(own_id);
         Ok(copy)
+    }
+
+    fn collect_urgent_facts(&self, own_id: NodeId) -> UrgentFacts {
+        let map = self.versioned.get_map();
+        let epoch_id = map.get_position().epoch_id;
+        UrgentFacts { state: self.state, epoch_id, has_own_node: map.nodes.contains_key(&own_id) }
     }
 
     /// Returns whether a version that the controller has committed is durable here.
@@ -79,11 +113,28 @@ impl Agent {
     pub fn handle_persisted(&mut self, now: MonotonicTime) {
         let Some((version, answers)) = self.copy.write.take() else { return };
         self.copy.durable_version = version;
+        self.copy.durable_state = self.copy.written_facts.state;
+        self.answer_activation_requests();
         for (address, call_id) in answers {
             self.send_message(address, PeerMessage::Answer { call_id, answer: Answer::Removed });
         }
         self.resume_bootstrap(now);
         self.persist_if_due(now);
+        self.create_assigned_groups(now);
+    }
+
+    /// Returns whether a map with this node precedes, in the node's log, any replica that it gets from now on. With an
+    /// earlier stored map, the node would pass for a new one after a rollback of the other disks.
+    pub fn can_accept_replica(&self) -> bool {
+        self.copy.written_facts.has_own_node
+    }
+
+    pub(super) fn set_disk_state(&mut self, now: MonotonicTime, state: DiskState) {
+        if std::mem::replace(&mut self.copy.state, state) != state {
+            tracing::debug!(?state, "disk state changed");
+            self.copy.has_unwritten_changes = true;
+            self.persist_if_due(now);
+        }
     }
 
     /// Returns the nodes that an operator has removed, also those that the published map lacks.
@@ -96,21 +147,62 @@ impl Agent {
         self.copy.durable_version == BOOTSTRAP_VERSION && self.get_map().version == BOOTSTRAP_VERSION
     }
 
-    /// A node changes its history for a peer's only if that supersedes it, or if it is a gateway that does not reach the
-    /// controller. A gateway's own map can lack every member of the controller.
-    pub(super) fn handle_peer_delta(&mut self, now: MonotonicTime, delta: MapDelta) {
-        let (epochs, position) = (delta.collect_epochs(), self.get_map().get_position());
-        if self.copy.versioned.can_apply(&delta) && (delta.base_version == 0 || epochs.matches_position(position)) {
-            let can_change_history = (self.is_in_gateway_process(&self.config.node)
-                && !self.is_controller_reachable(now))
-                || delta.build_conflicting_map(position).is_some_and(|map| map.supersedes_map(self.get_map()));
-            if epochs.contradicts_position(position) && !can_change_history {
-                // The pull stays unanswered, so that its repetitions back off.
+    pub(super) fn handle_peer_delta(
+        &mut self,
+        now: MonotonicTime,
+        node: &dyn LocalNode,
+        kind: PeerKind,
+        delta: MapDelta,
+    ) {
+        let position = self.get_map().get_position();
+        if let Some(other_map) = self.build_conflicting_map(&delta) {
+            return self.handle_conflicting_map(now, kind, &other_map, delta);
+        }
+        let is_descendant = delta.collect_epochs().matches_position(position);
+        if self.copy.versioned.can_apply(&delta) && (delta.base_version == 0 || is_descendant) {
+            let is_trusted = kind == PeerKind::Known || !self.is_data_node() || !self.is_in_cluster();
+            let is_confirmed = self.copy.state == DiskState::Confirmed && kind == PeerKind::UnknownDataNode;
+            let has_exception = || {
+                let mut next = self.copy.versioned.clone();
+                next.apply_delta(delta.clone());
+                self.can_take_unknown_map(node, kind, next.get_map())
+            };
+            if !(is_trusted || (is_descendant && (is_confirmed || has_exception()))) {
                 return;
+            }
+            if self.copy.state == DiskState::Rejoining && !self.has_other_data_node() {
+                self.restart_restore_guard();
             }
             self.adopt_delta(now, delta);
         }
         self.gossip.finish_pull(now);
+    }
+
+    /// Returns the map of `delta` if it has another history of this cluster.
+    fn build_conflicting_map(&self, delta: &MapDelta) -> Option<Arc<ClusterMap>> {
+        let map = self.get_map();
+        let other_map = delta.build_conflicting_map(map.get_position())?;
+        (other_map.cluster_id == map.cluster_id && other_map.conflicts_with(map)).then_some(other_map)
+    }
+
+    /// Only a gateway changes its history for a peer's: if that supersedes its own, or if it does not reach the
+    /// controller. Its own map can lack every member of the controller, so a later version need not be from a known node.
+    /// Otherwise the pull stays unanswered, so that its repetitions back off.
+    fn handle_conflicting_map(&mut self, now: MonotonicTime, kind: PeerKind, other_map: &ClusterMap, delta: MapDelta) {
+        let map = self.get_map();
+        let is_superseded = other_map.supersedes_map(map);
+        if self.is_data_node() {
+            if is_superseded && kind != PeerKind::Gateway {
+                self.mark_as_old_copy();
+            }
+        } else if is_superseded
+            || (!self.is_controller_reachable(now)
+                && !map.supersedes_map(other_map)
+                && (kind == PeerKind::Known || other_map.version > map.version))
+        {
+            self.adopt_delta(now, delta);
+            self.gossip.finish_pull(now);
+        }
     }
 
     /// Receives the map of an update: the controller is at `position`, to which `delta` leads.
@@ -120,9 +212,15 @@ impl Agent {
         position: MapPosition,
         delta: Option<MapDelta>,
     ) {
-        let other_map = delta.as_ref().and_then(|delta| delta.build_conflicting_map(self.get_map().get_position()));
-        if other_map.is_some_and(|map| self.get_map().supersedes_map(&map)) {
-            return;
+        if let Some(other_map) = delta.as_ref().and_then(|delta| self.build_conflicting_map(delta)) {
+            if self.has_replicas && other_map.supersedes_map(self.get_map()) {
+                return self.mark_as_old_copy();
+            }
+            // The node can have got its first replica since it asked.
+            let has_foreign_replicas = self.has_replicas && !other_map.nodes.contains_key(&self.config.node.id);
+            if has_foreign_replicas || self.get_map().supersedes_map(&other_map) {
+                return;
+            }
         }
         self.copy.controller_position = position;
         let map = self.get_map();
@@ -137,6 +235,9 @@ impl Agent {
             self.publish_map(now);
         }
         self.advance_membership_position(now);
+        if !self.copy.is_unconfirmed() {
+            self.set_disk_state(now, DiskState::Confirmed);
+        }
     }
 
     /// Also discards the pending removals of an abandoned history.
@@ -222,6 +323,7 @@ impl Agent {
         }
         copy.published = map.clone();
         self.outputs.push(AgentOutput::PublishMap(map));
+        self.index_known_nodes();
         self.reporting.observe_map_change(now);
         self.check_zone_count();
     }
@@ -229,15 +331,18 @@ impl Agent {
     /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.
     pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
-        let is_awaited = !copy.has_controller_version() || !copy.unwritten_answers.is_empty();
+        let facts = copy.collect_urgent_facts(self.config.node.id);
+        let is_awaited =
+            !copy.has_controller_version() || !copy.unwritten_answers.is_empty() || facts != copy.written_facts;
         if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || now >= copy.next_write_at) {
             return;
         }
         let map = copy.versioned.build_delta(0);
         copy.has_unwritten_changes = false;
+        copy.written_facts = facts;
         copy.next_write_at = now + WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
         copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
-        let stored = StoredCopy::Version1 { map, removed_nodes: copy.removed_nodes.clone() };
+        let stored = StoredCopy::Version2 { map, removed_nodes: copy.removed_nodes.clone(), state: copy.state };
         self.outputs.push(AgentOutput::Persist(encode(&stored)));
     }
 }

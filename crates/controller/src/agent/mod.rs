@@ -8,6 +8,8 @@ mod bootstrap;
 mod clocks;
 mod gossip;
 mod health;
+mod history_conflicts;
+mod known_nodes;
 mod map_copy;
 mod operations;
 mod replacement_check;
@@ -21,9 +23,12 @@ pub(crate) use clocks::ClockReading;
 use crate::messages::{Answer, ControllerResponse, Envelope, NodeDescription, PeerMessage, Query};
 use crate::{AgentConfig, AgentOutput, LocalNode};
 use coppicedb_protocol::{
-    CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, PeerAddress, decode, encode,
+    CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, NodeId, PeerAddress, decode,
+    encode, is_same_process,
 };
+use known_nodes::{DiskState, PeerKind};
 use replacement_check::ReplacementCheck;
+use rustc_hash::FxHashSet;
 pub(crate) use split_brain::{ClusterSummary, Conflict};
 use stale_restore_guard::StaleRestoreGuard;
 use std::sync::Arc;
@@ -35,6 +40,11 @@ pub struct Agent {
     config: AgentConfig,
     rng: fastrand::Rng,
     copy: map_copy::MapCopy,
+    /// See [`Self::is_known_by_map`].
+    known_node_ids: FxHashSet<NodeId>,
+    has_replicas: bool,
+    activation: known_nodes::Activation,
+    history_conflicts: history_conflicts::HistoryConflicts,
     bootstrap: bootstrap::Bootstrap,
     admission: admission::Admission,
     gossip: gossip::Gossip,
@@ -62,7 +72,7 @@ impl Agent {
         seed: u64,
         now: MonotonicTime,
     ) -> Result<Self, DecodeError> {
-        let stored = stored.map(map_copy::MapCopy::from_stored).transpose()?;
+        let stored = stored.map(|stored| map_copy::MapCopy::from_stored(stored, config.node.id)).transpose()?;
         // A disk can have been rolled back to the bootstrap map, so an interrupted bootstrap is never resumed.
         let stored = stored.filter(|copy| has_controller_replica || copy.has_controller_version());
         let has_stored_map = stored.is_some();
@@ -76,6 +86,10 @@ impl Agent {
             config,
             rng,
             copy: stored.unwrap_or_default(),
+            known_node_ids: FxHashSet::default(),
+            has_replicas: has_controller_replica,
+            activation: known_nodes::Activation::default(),
+            history_conflicts: history_conflicts::HistoryConflicts::default(),
             bootstrap: bootstrap::Bootstrap::new(now, !has_stored_map),
             admission: admission::Admission::default(),
             gossip: gossip::Gossip::new(now, has_stored_map),
@@ -103,10 +117,11 @@ impl Agent {
         std::mem::take(&mut self.outputs)
     }
 
-    /// Receives the message of another node's [`AgentOutput::Send`]. A malformed one is ignored.
-    pub fn handle_message(&mut self, now: MonotonicTime, node: &dyn LocalNode, message: &[u8]) {
+    /// Receives the message of another node's [`AgentOutput::Send`]. A malformed one is ignored. `has_same_history`
+    /// says whether its frame shows that one of the two nodes' maps descends from the other.
+    pub fn handle_message(&mut self, now: MonotonicTime, node: &dyn LocalNode, message: &[u8], has_same_history: bool) {
         match decode(message) {
-            Ok(envelope) => self.handle_envelope(now, node, envelope),
+            Ok(envelope) => self.handle_envelope(now, node, envelope, has_same_history),
             Err(error) => tracing::debug!(%error, size_bytes = message.len(), "ignoring a malformed agent message"),
         }
     }
@@ -135,11 +150,12 @@ impl Agent {
     /// Runs timers.
     pub fn handle_tick(&mut self, now: MonotonicTime, node: &dyn LocalNode) {
         for envelope in std::mem::take(&mut self.loopback) {
-            self.handle_envelope(now, node, envelope);
+            self.handle_envelope(now, node, envelope, true);
         }
         if now >= self.gossip.next_ping_at {
             self.send_discovery_pings(now);
             self.send_probes();
+            self.notify_own_shards();
             self.probe_join_addresses(now);
         }
         if self.is_in_cluster() && now >= self.reporting.next_poll_at {
@@ -185,7 +201,13 @@ impl Agent {
         }
     }
 
-    fn handle_envelope(&mut self, now: MonotonicTime, node: &dyn LocalNode, envelope: Envelope) {
+    fn handle_envelope(
+        &mut self,
+        now: MonotonicTime,
+        node: &dyn LocalNode,
+        envelope: Envelope,
+        has_same_history: bool,
+    ) {
         let Envelope { sender_id, sender_address: address, cluster_id, map_version, is_from_gateway, body } = envelope;
         let own_cluster_id = self.get_map().cluster_id;
         let is_same_cluster = cluster_id == own_cluster_id && cluster_id != 0;
@@ -196,6 +218,7 @@ impl Agent {
         } else if cluster_id != 0 {
             return self.handle_foreign_message(now, address, body);
         }
+        let kind = self.classify_peer(node, sender_id, &address, is_from_gateway);
         let is_probe_reply = matches!(body, PeerMessage::ProbeReply { .. });
         match body {
             PeerMessage::Hello { mut needs_reply } => {
@@ -214,14 +237,15 @@ impl Agent {
             }
             PeerMessage::DelayPing(delay) => self.delay_ping(now, delay),
             PeerMessage::Probe { nonce, address: probed_address } => {
-                self.send_message(address.clone(), PeerMessage::ProbeReply { nonce, address: probed_address });
+                self.answer_probe(address.clone(), nonce, probed_address);
             }
             PeerMessage::ProbeReply { address: probed_address, .. } if own_cluster_id == 0 => {
                 self.admission.record_answer(now, probed_address, cluster_id);
             }
-            PeerMessage::ProbeReply { nonce, address: probed_address } => {
+            PeerMessage::ProbeReply { nonce, address: probed_address, has_other_data_node } => {
                 self.replacement_check.record_answer(&probed_address, is_same_cluster);
-                self.handle_probe_reply(&address, map_version, nonce, probed_address);
+                let can_show_growth = map_version > self.get_map().version && (has_other_data_node || !is_from_gateway);
+                self.handle_probe_reply(&address, can_show_growth, nonce, probed_address);
             }
             PeerMessage::Release { cluster_id } => self.bootstrap.release_reservation(cluster_id),
             PeerMessage::Standalone => self.log_refusal(&address),
@@ -234,19 +258,39 @@ impl Agent {
                 self.gossip.finish_pull(now);
                 return self.admission.log_refusal(now, &address, &reason);
             }
-            PeerMessage::PullMap { known_position } => self.serve_map(address.clone(), known_position),
-            PeerMessage::Map(delta) => self.handle_peer_delta(now, delta),
+            PeerMessage::PullMap { known_position } => self.answer_pull(kind, address.clone(), known_position),
+            PeerMessage::Map(delta) => {
+                // A shard gives a new shard its map without asking the controller, so that map can be an old copy.
+                if own_cluster_id == 0 && is_same_process(&address, &self.config.node.peer_address) {
+                    self.copy.state = DiskState::Active;
+                }
+                self.handle_peer_delta(now, node, kind, delta);
+            }
+            PeerMessage::Activate(position) => self.handle_activation_request(now, address.clone(), position),
+            PeerMessage::Activated(delta) => {
+                delta.into_iter().for_each(|delta| self.handle_peer_delta(now, node, PeerKind::Known, delta));
+                self.activate_shard(now);
+            }
+            PeerMessage::OldCopy if is_same_cluster && is_same_process(&address, &self.config.node.peer_address) => {
+                self.mark_as_old_copy();
+            }
+            PeerMessage::RegistrationRefusal(position) if is_same_cluster => {
+                self.handle_registration_refusal(now, position);
+            }
+            PeerMessage::OldCopy | PeerMessage::RegistrationRefusal(_) => {}
             PeerMessage::Query { call_id, query } => {
                 let answer = match query {
                     Query::Reserve { cluster_id } => Some(self.answer_reservation(now, &address, cluster_id)),
                     _ if !is_same_cluster => None,
-                    Query::Describe => Some(self.describe_node(node)),
+                    Query::Describe => Some(self.describe_node(now, node)),
                     Query::StartChecksums(group_ids) => {
                         let groups = node.list_led_groups().into_iter().filter(|group| group_ids.contains(&group.id));
                         self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));
-                        Some(self.describe_node(node))
+                        Some(self.describe_node(now, node))
                     }
                     Query::ReadClock => Some(self.read_clock(now)),
+                    Query::Remove(_) if kind == PeerKind::UnknownDataNode && self.is_data_node() => None,
+                    Query::Remove(_) if kind != PeerKind::Known && !has_same_history => None,
                     Query::Remove(node_ids) => {
                         self.remove_nodes(now, node_ids, address.clone(), call_id);
                         None
@@ -259,19 +303,22 @@ impl Agent {
             PeerMessage::Answer { call_id, answer } => self.finish_call(now, call_id, Some(tasks::Reply::Node(answer))),
         }
         if self.is_in_cluster() {
-            self.pull_map(now, &address, map_version, is_from_gateway);
+            self.pull_map(now, &address, map_version, kind);
         } else if map_version > 0 {
             self.request_admission(now, &address, cluster_id, !is_probe_reply);
         }
     }
 
-    fn describe_node(&self, node: &dyn LocalNode) -> Answer {
+    fn describe_node(&self, now: MonotonicTime, node: &dyn LocalNode) -> Answer {
+        let is_old_copy = self.is_old_copy();
         Answer::Description(NodeDescription {
             node_id: self.config.node.id,
             is_clock_unsynchronized: self.is_clock_unsynchronized(),
             disk: node.get_disk_space(),
-            groups: node.list_led_groups(),
-            replicas: node.list_replicas(),
+            groups: if is_old_copy { Vec::new() } else { node.list_led_groups() },
+            replicas: if is_old_copy { Vec::new() } else { node.list_replicas() },
+            is_old_copy,
+            awaited_known_nodes: self.list_awaited_known_nodes(now),
             degradation: self.config.node.degradation,
         })
     }

@@ -342,6 +342,7 @@ impl Agent {
                 let mut status = build_status(self.get_map(), &descriptions);
                 status.conflicting_clusters = self.conflicting_clusters.list_addresses(now);
                 status.is_superseded = self.find_preferred_cluster(now).is_some();
+                status.history_conflicts = self.list_history_conflicts(&descriptions);
                 if status.unavailable_group_count > 0 {
                     status.awaited_addresses = self.list_awaited_addresses().iter().map(ToString::to_string).collect();
                 }

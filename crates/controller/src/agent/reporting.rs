@@ -8,7 +8,7 @@
 
 use super::Agent;
 use super::tasks::GROUP_TIMEOUT;
-use crate::messages::{ControllerRequest, ControllerResponse, Report, Watch};
+use crate::messages::{ControllerRequest, ControllerResponse, NodeHistory, Report, Watch};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_down_timeout, get_extra_report_interval};
 use crate::{AgentOutput, LedGroup, LocalNode, ThreadUsage};
 use coppicedb_protocol::{Degradation, GroupId, GroupResult, MonotonicTime, NodeId, Term};
@@ -47,6 +47,8 @@ pub(super) struct Reporting {
     last_update: Option<(MonotonicTime, bool)>,
     /// That update found a leader in every active group.
     is_available: bool,
+    /// The groups that this node creates once [`Agent::can_accept_replica`] holds.
+    uncreated_groups: Vec<GroupId>,
 }
 
 impl Reporting {
@@ -151,7 +153,7 @@ impl Agent {
                 node: self.config.node.clone(),
                 map_position: self.get_map().get_position(),
                 membership_position: self.copy.membership_position,
-                controller_members: self.get_map().get_controller_members().to_vec(),
+                history: self.describe_history(),
                 disk: node.get_disk_space(),
                 usage: self.reporting.usage,
                 is_stopping: self.reporting.is_stopping,
@@ -190,8 +192,22 @@ impl Agent {
         if self.reporting.watch_call.is_none() {
             let node_id = self.config.node.id;
             let map_position = self.get_map().get_position();
-            let watch = Watch { node_id, map_position, is_fully_replicated: self.is_fully_replicated(now) };
+            let watch = Watch {
+                history: self.describe_history(),
+                node_id,
+                map_position,
+                is_fully_replicated: self.is_fully_replicated(now),
+            };
             self.reporting.watch_call = Some(self.request_update(&ControllerRequest::Watch(watch)));
+        }
+    }
+
+    fn describe_history(&self) -> NodeHistory {
+        let (own, map) = (&self.config.node, self.get_map());
+        NodeHistory {
+            peer_address: own.peer_address.clone(),
+            controller_members: map.get_controller_members().to_vec(),
+            can_have_replicas: self.has_replicas || (self.is_data_node() && map.nodes.contains_key(&own.id)),
         }
     }
 
@@ -232,7 +248,16 @@ impl Agent {
         }
         self.handle_controller_delta(now, update.map_position, update.delta);
         self.send_invitations(now);
-        for group_id in update.created_groups {
+        self.handle_refused_nodes(update.map_position, update.refused_addresses);
+        self.reporting.uncreated_groups.extend(update.created_groups);
+        self.create_assigned_groups(now);
+    }
+
+    pub(super) fn create_assigned_groups(&mut self, now: MonotonicTime) {
+        if !self.can_accept_replica() {
+            return;
+        }
+        for group_id in std::mem::take(&mut self.reporting.uncreated_groups) {
             self.outputs.push(AgentOutput::CreateGroup(group_id));
             self.reporting.observe_map_change(now);
         }

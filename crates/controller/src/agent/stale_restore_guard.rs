@@ -5,8 +5,8 @@
 //!
 //! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
 //! node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has
-//! answered without a newer map. The required peers are the other nodes of its map or, if there are none, its join
-//! addresses.
+//! answered without a newer map, or, if it is a gateway, without another data node. The required peers are the other
+//! nodes of its map or, if there are none, its join addresses.
 
 use super::Agent;
 use crate::messages::PeerMessage;
@@ -118,14 +118,25 @@ impl Agent {
         }
     }
 
+    /// Makes the node wait for the nodes of a map that it has taken from an unknown node.
+    pub(super) fn restart_restore_guard(&mut self) {
+        self.stale_restore_guard.is_map_unconfirmed = true;
+    }
+
+    pub(super) fn answer_probe(&mut self, sender_address: PeerAddress, nonce: u64, address: PeerAddress) {
+        let mut data_nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
+        let has_other_data_node = data_nodes.any(|node| !is_same_process(&node.peer_address, &sender_address));
+        self.send_message(sender_address, PeerMessage::ProbeReply { nonce, address, has_other_data_node });
+    }
+
     pub(super) fn handle_probe_reply(
         &mut self,
         sender_address: &str,
-        map_version: u64,
+        can_show_growth: bool,
         nonce: u64,
         address: PeerAddress,
     ) {
-        if nonce == self.stale_restore_guard.nonce && map_version <= self.get_map().version {
+        if nonce == self.stale_restore_guard.nonce && !can_show_growth {
             let is_other_node = !is_same_process(sender_address, &self.config.node.peer_address);
             self.stale_restore_guard.has_other_join_node |=
                 is_other_node && self.config.join_addresses.contains(&address);

@@ -37,17 +37,13 @@ impl Controller {
     pub(super) fn apply_report(&mut self, now: MonotonicTime, report: Report) {
         let node_id = report.node.id;
         let previous = self.state.get_map().nodes.get(&node_id);
-        if previous.is_some_and(|node| node.state == NodeState::Removed)
-            || self.state.get_map().is_superseded_by(report.map_position, &report.controller_members)
-        {
+        if previous.is_some_and(|node| node.state == NodeState::Removed) {
             return;
         }
         let has_outlived_rollback = self.state.get_map().epochs.contradicts_position(report.membership_position);
         // A shard is drained or removed together with its shard 0.
         let state = match self.state.get_map().nodes.get(&report.node.process_id).map(|node| node.state) {
             Some(state @ (NodeState::Draining | NodeState::Removed)) => state,
-            // The node joined in an abandoned history, whose logs could win an election.
-            None if has_outlived_rollback && !report.node.is_gateway_only => NodeState::Removed,
             _ => NodeState::Up,
         };
         let node = NodeRecord { state, ..report.node };

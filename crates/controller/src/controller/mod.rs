@@ -8,6 +8,7 @@ mod catalog;
 mod membership;
 mod publication;
 mod refused_writes;
+mod registration;
 mod repair_timeouts;
 mod state;
 mod table_changes;
@@ -41,6 +42,7 @@ pub struct Controller {
     /// Creation commands that no reply has carried yet.
     unsent_creations: FxHashMap<NodeId, Vec<GroupId>>,
     balancer: LoadBalancer,
+    refused_nodes: registration::RefusedNodes,
     /// The nodes that were last told to report often.
     awaited_nodes: FxHashSet<NodeId>,
     watches: VecDeque<(MonotonicTime, RequestId, Watch)>,
@@ -74,6 +76,7 @@ impl Controller {
             group_reports: FxHashMap::default(),
             unsent_creations: FxHashMap::default(),
             balancer: LoadBalancer::default(),
+            refused_nodes: registration::RefusedNodes::default(),
             awaited_nodes: FxHashSet::default(),
             watches: VecDeque::new(),
             deletions: Vec::new(),
@@ -159,6 +162,7 @@ impl Controller {
         node_id: NodeId,
         known_position: MapPosition,
     ) {
+        let refused_addresses = self.list_refused_addresses(context.now);
         let map = self.state.get_map();
         let mut report_interval = get_report_interval(map);
         if self.balancer.is_awaiting_report(node_id) {
@@ -176,6 +180,7 @@ impl Controller {
             is_fully_replicated: self.is_settled(),
             is_available: self.is_available,
             report_interval,
+            refused_addresses,
             frequent_report_load: self.balancer.get_frequent_report_load(),
         };
         let result = Ok(GroupResponse::Internal(encode(&ControllerResponse::Update(update))));
@@ -216,6 +221,15 @@ impl GroupLeader for Controller {
             }
             _ => None,
         };
+        let requester = match &request {
+            Some(ControllerRequest::Report(report)) => Some((report.node.id, report.map_position, &report.history)),
+            Some(ControllerRequest::Watch(watch)) => Some((watch.node_id, watch.map_position, &watch.history)),
+            _ => None,
+        };
+        if requester.is_some_and(|(id, position, history)| !self.admit_node(context.now, id, position, history)) {
+            // Any other reply would keep the node from looking for the controller of its own history.
+            return context.reply_now(request_id, Err(GroupError::NotLeader { leader: None }));
+        }
         match request {
             Some(ControllerRequest::Report(report)) => {
                 let node_id = report.node.id;

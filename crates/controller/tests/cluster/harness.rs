@@ -4,7 +4,7 @@ use bytes::Bytes;
 use coppicedb_controller::*;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::*;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 /// The delay of a message, a disk write and a commit.
@@ -129,6 +129,11 @@ impl LocalNode for NodeView<'_> {
             checksum: Some((group.checksum_index, u64::from(group.damaged_node == Some(self.node_id)))),
         };
         self.groups.iter().filter(|(_, group)| group.voters.contains(&self.node_id)).map(describe).collect()
+    }
+
+    fn list_replica_peers(&self) -> BTreeSet<NodeId> {
+        let groups = self.groups.values().filter(|group| group.voters.contains(&self.node_id));
+        groups.flat_map(|group| group.voters.clone()).collect()
     }
 
     fn get_disk_space(&self) -> DiskSpace {
@@ -456,7 +461,7 @@ impl Cluster {
             node.stored = Some(record);
             agent.handle_persisted(self.now);
         }
-        messages.iter().for_each(|message| agent.handle_message(self.now, &view, message));
+        messages.iter().for_each(|message| agent.handle_message(self.now, &view, message, true));
         if self.now >= agent.get_next_tick() {
             agent.handle_tick(self.now, &view);
         }

@@ -151,6 +151,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             join_values(&unsynchronized_ids)
         );
     }
+    text.extend(status.history_conflicts.iter().map(|conflict| format!("WARNING: {}.\n", conflict.message)));
     let refusing = if status.is_superseded { "this" } else { "that" };
     for address in &status.conflicting_clusters {
         text += &format!(

@@ -70,7 +70,7 @@ impl Network {
             incarnation: self.incarnation,
             sent_at: self.now,
             clock,
-            map_version: self.map.version,
+            history: Default::default(),
         };
         while let Some(&(_, node_id)) = self.flush_timers.first().filter(|timer| timer.0 <= self.now) {
             self.flush_timers.pop_first();
@@ -160,7 +160,8 @@ impl Network {
             if let Some(flush_at) = flush_at {
                 self.flush_timers.remove(&(flush_at, receiver));
             }
-            Header { receiver, ..header }.write_to(&mut bytes);
+            let history = self.map.create_history_stamp(self.peers.get(&receiver).and_then(|peer| peer.map_version));
+            Header { receiver, history, ..header }.write_to(&mut bytes);
             // Each hop of the grid is watched by its own sender.
             let is_traffic = matches!(path, Path::Current | Path::Direct);
             let detour = is_traffic.then(|| self.links.observe_send(receiver, reply_delay, self.now)).flatten();

@@ -99,6 +99,8 @@ struct Peer {
     is_disconnected: bool,
     reading: Option<ClockReading>,
     baseline: Option<TransitBaseline>,
+    /// The version of its map in its latest frame.
+    map_version: Option<u64>,
     /// The open frame, or an empty one.
     frame: Frame,
     previous_frame_bytes: usize,
@@ -111,6 +113,7 @@ impl Peer {
             is_disconnected: false,
             reading: None,
             baseline: None,
+            map_version: None,
             frame: Frame::default(),
             previous_frame_bytes: 0,
         }
@@ -181,6 +184,19 @@ impl Network {
         self.node_ids_by_address = nodes.into_iter().map(|node| (node.peer_address.clone(), node.id)).collect();
         self.process_count = map.count_processes();
         self.map = map;
+    }
+
+    /// Drops the messages that wait for their frames, whose headers would ascribe them to the history of a later map.
+    pub fn discard_unsent_frames(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.frame = Frame::default());
+        self.pending_node_ids.clear();
+        self.flush_timers.clear();
+        self.closed_frames.clear();
+    }
+
+    /// Returns the address of a peer with which this node has exchanged a frame.
+    pub fn get_peer_address(&self, node_id: NodeId) -> Option<&PeerAddress> {
+        self.peers.get(&node_id).map(|peer| &peer.address)
     }
 
     /// Sets the time of the turn, which must have been read after the turn's last frame arrived.

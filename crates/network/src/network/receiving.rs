@@ -87,6 +87,7 @@ impl Network {
         let peer = self.peers.entry(node_id).or_insert_with(|| Peer::new(address.clone()));
         peer.address = address;
         peer.is_disconnected = false;
+        peer.map_version = Some(header.history.map_version);
         let reading =
             ClockReading { incarnation: header.incarnation, remote_time: header.sent_at, received_at: self.now };
         let previous_incarnation = peer.reading.replace(reading).map(|previous| previous.incarnation);

@@ -236,7 +236,7 @@ fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
 
 #[test]
 fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
-    const HEADER_BYTES: usize = 57;
+    const HEADER_BYTES: usize = 73;
     let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 71, |_, _| {});
     // Neither node sends requests to the other, whose lost replies would reveal the failure.
     let mut nodes = cluster.iterate_nodes().map(|(index, node)| (index, node.get_replica_host().list_groups()));

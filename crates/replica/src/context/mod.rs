@@ -6,7 +6,7 @@ mod disk_monitor;
 mod generations;
 mod outbox;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use coppicedb_protocol::{GroupId, MonotonicTime, NodeId, encode_into};
@@ -72,6 +72,12 @@ pub(crate) struct Context {
     pub has_begun_rejoin: bool,
     pub cluster: ClusterView,
     pub can_lead_alone: bool,
+    pub can_finish_rejoin: bool,
+    /// A replica has waited only for `can_finish_rejoin`.
+    pub has_blocked_rejoin: bool,
+    pub can_accept_first_replica: bool,
+    /// The nodes that a peer's report has named as members of a group of this node.
+    pub reported_nodes: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
     /// See [`crate::ReplicaHost::set_entry_interval`].
     pub entry_interval: Duration,
@@ -106,6 +112,10 @@ impl Context {
             has_begun_rejoin: false,
             cluster: ClusterView::default(),
             can_lead_alone: true,
+            can_finish_rejoin: true,
+            has_blocked_rejoin: false,
+            can_accept_first_replica: true,
+            reported_nodes: BTreeSet::new(),
             is_shutting_down: false,
             entry_interval: Duration::ZERO,
             outbox: Outbox::default(),

@@ -34,9 +34,12 @@ impl ReplicaHost {
             self.replicas.touch_all(|replica| replica.handle_peer_lost(&mut self.context, from, true));
             self.context.peer_incarnations.insert(from, sender_incarnation);
         }
+        let can_accept_snapshot = self.context.can_accept_first_replica || self.has_replicas();
         let is_current = receiver_incarnation == self.context.incarnation;
         match (body, self.replicas.touch_replica(group_id).filter(|replica| replica.core.id == local)) {
             (Body::Query { nonce }, _) => self.answer_query(address, nonce),
+            // The sender retransmits the chunk sooner than it would repeat a refused transfer.
+            (Body::SnapshotChunk(_), _) if !can_accept_snapshot => {}
             (Body::SnapshotChunk(chunk), _) => self.handle_snapshot_chunk(address, *chunk),
             (body, Some(replica)) => {
                 match replica.handle_message(&mut self.context, address.remote, is_current, body) {

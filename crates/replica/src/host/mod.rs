@@ -11,7 +11,7 @@ mod salvage;
 mod staging;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -257,6 +257,34 @@ impl ReplicaHost {
     /// Sets whether a replica that is a quorum alone may end its rejoin. It may by default.
     pub fn allow_leading_alone(&mut self, is_allowed: bool) {
         self.context.can_lead_alone = is_allowed;
+    }
+
+    /// Sets whether any replica may end its rejoin. It may by default.
+    pub fn allow_finishing_rejoin(&mut self, is_allowed: bool) {
+        if !std::mem::replace(&mut self.context.can_finish_rejoin, is_allowed) && is_allowed {
+            self.replicas.touch_all(|_| {});
+        }
+    }
+
+    /// Returns whether a replica has waited only for [`Self::allow_finishing_rejoin`] since the last call.
+    pub fn take_blocked_rejoin(&mut self) -> bool {
+        std::mem::take(&mut self.context.has_blocked_rejoin)
+    }
+
+    /// Sets whether a node without replicas accepts a snapshot. It does by default.
+    pub fn allow_first_replica(&mut self, is_allowed: bool) {
+        self.context.can_accept_first_replica = is_allowed;
+    }
+
+    /// Returns whether the node has any replica, or a part of a snapshot.
+    pub fn has_replicas(&self) -> bool {
+        !self.replicas.by_group.is_empty() || !self.staged_snapshots.is_empty()
+    }
+
+    /// Returns the nodes in the current and pending configurations of the replicas, and those that reports have named.
+    pub fn list_replica_peers(&self) -> BTreeSet<NodeId> {
+        let members = self.replicas.by_group.values().flat_map(|replica| replica.list_member_nodes());
+        members.chain(self.context.reported_nodes.iter().copied()).collect()
     }
 
     /// Sets when the placements were last known to be current. By default they always are.

@@ -55,7 +55,21 @@ impl Rejoin {
     }
 }
 
+impl Report {
+    /// Returns the nodes of the committed configuration and of all later ones.
+    fn iterate_member_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let additions = self.additions.iter().map(|&(_, id)| id);
+        self.committed.configuration.iterate_members().chain(additions).map(ReplicaId::get_node_id)
+    }
+}
+
 impl Replica {
+    /// Returns the nodes of the applied configuration and of all later ones.
+    pub fn list_member_nodes(&self) -> Vec<NodeId> {
+        let applied_nodes = self.core.get_configuration().iterate_members().map(ReplicaId::get_node_id);
+        applied_nodes.chain(self.create_report().iterate_member_nodes()).collect()
+    }
+
     /// The caller logs the start of the rejoin.
     pub fn begin_rejoin(&mut self, context: &mut Context) {
         self.step_down(context);
@@ -106,6 +120,7 @@ impl Replica {
         report: Option<Box<Report>>,
     ) -> Option<Verdict> {
         if let Some(report) = &report {
+            context.reported_nodes.extend(report.iterate_member_nodes());
             let position = report.committed.position;
             let is_being_added =
                 report.additions.iter().any(|&(_, id)| id == self.core.id) || self.is_awaiting_addition(context);
@@ -233,7 +248,10 @@ impl Replica {
         let is_placement_known = !self.is_sole_voter(context, self.core.get_configuration())
             || (context.can_lead_alone && rejoin.elapsed_ticks >= min_ticks);
         if awaited.is_empty() && is_placement_known {
-            return self.finish_rejoin(context);
+            if context.can_finish_rejoin {
+                return self.finish_rejoin(context);
+            }
+            context.has_blocked_rejoin = true;
         }
         // The placement's nodes are not awaited, but they can show that the awaited members were replaced long ago.
         let placement =

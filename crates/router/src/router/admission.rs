@@ -85,6 +85,9 @@ impl Router {
     fn start_request(&mut self, context: &mut RouterContext<'_>, pending: PendingRequest) {
         let PendingRequest { token, request, deadline, deferred_refusal, .. } = pending;
         match request {
+            _ if Some(deadline) <= self.max_obsolete_deadline => {
+                self.refuse_request(token, &request, "the node's cluster map was replaced after a rollback of disks");
+            }
             ClientRequest::Write(write, call) => {
                 self.calls.start_call(
                     Owner::Client { token },

@@ -40,6 +40,8 @@ struct Slot {
     result_bytes: u64,
     /// The nodes at which a request waits for the commit of this transaction.
     awaiting_node_ids: SmallVec<[NodeId; 2]>,
+    /// It began under a map of another history.
+    is_obsolete: bool,
 }
 
 /// Executes client requests, and calls of the node's other components, against the leaders of replica groups.
@@ -63,6 +65,8 @@ pub struct Router {
     withdrawn_tokens: FxHashSet<u64>,
     /// The same for the tokens of [`Self::submit_call`].
     withdrawn_call_tokens: FxHashSet<u64>,
+    /// A request with this deadline or an earlier one can have its table ids from a map of another history.
+    max_obsolete_deadline: Option<MonotonicTime>,
     counters: RouterCounters,
     output: RouterOutput,
 }
@@ -85,6 +89,7 @@ impl Router {
             pending_flushes: Vec::new(),
             withdrawn_tokens: FxHashSet::default(),
             withdrawn_call_tokens: FxHashSet::default(),
+            max_obsolete_deadline: None,
             counters: RouterCounters::default(),
             output: RouterOutput::default(),
         }
@@ -251,6 +256,14 @@ impl Router {
     pub fn clear_routes(&mut self) {
         self.calls.routes.remove_range(&coppicedb_model::KeyRange::ALL);
         self.gossip.clear_sources();
+    }
+
+    /// Sends no further try of any request that has arrived so far, because a table id can mean another table in the
+    /// history of the next map. A write that was sent ends as unknown, unless its reply arrives.
+    pub fn abandon_requests(&mut self, now: MonotonicTime) {
+        self.calls.mark_all_obsolete();
+        self.slots.iter_mut().for_each(|(_, slot)| slot.is_obsolete = true);
+        self.max_obsolete_deadline = Some(now + coppicedb_protocol::REQUEST_TIMEOUT);
     }
 
     /// Adapts to a new cluster map.

@@ -72,6 +72,7 @@ impl Router {
             redirect_count: 0,
             result_bytes: 0,
             awaiting_node_ids: SmallVec::new(),
+            is_obsolete: false,
         });
     }
 
@@ -164,6 +165,9 @@ impl Router {
                 Some((call_index, owner)) => {
                     if self.is_withdrawn(owner) {
                         self.calls.expire_client_write(call_index, context.now);
+                    }
+                    if matches!(owner, Owner::Operation { index, .. } if self.slots[index].is_obsolete) {
+                        self.calls.mark_obsolete(call_index);
                     }
                     self.calls.send_call(context, call_index);
                 }

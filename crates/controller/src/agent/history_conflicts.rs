@@ -1,0 +1,124 @@
+//! What a node does about another history of its cluster: it refuses clients if its own is the abandoned one, and tells
+//! the operator.
+//!
+//! Invariant: a conflict never stops a process, deletes data or removes a node, because only the operator knows which
+//! history is to be kept.
+
+use super::Agent;
+use super::known_nodes::DiskState;
+use crate::messages::{NodeDescription, PeerMessage};
+use crate::topology::get_down_timeout;
+use crate::{HistoryConflict, HistoryConflictKind};
+use coppicedb_protocol::{MapPosition, MonotonicTime, NodeId, PeerAddress};
+use std::collections::{BTreeMap, BTreeSet};
+
+const OLD_COPY_PROBLEM: &str = "its data directory is a copy from before other nodes joined its cluster, so it refuses \
+    requests; empty that directory, or, to keep the copy and discard all later writes, empty the other nodes and restart it";
+const REFUSAL_PROBLEM: &str = "the controller refuses it, because it joined in a history that a rollback has abandoned, or \
+    left the cluster too long ago; its data directory must be emptied";
+
+#[derive(Default)]
+pub(super) struct HistoryConflicts {
+    /// Another map has superseded this node's. It lasts until the process ends.
+    is_old_copy: bool,
+    /// The controller has refused the map at this position.
+    refused_position: Option<MapPosition>,
+    /// The processes that the controller refuses, as of its last update.
+    refused_addresses: Vec<PeerAddress>,
+    /// When a message of an unknown data node was last ignored.
+    pub unknown_contact_at: Option<MonotonicTime>,
+}
+
+impl Agent {
+    /// Returns why the node's history is abandoned, if it is. The caller then refuses all requests of clients and peers.
+    pub fn find_history_problem(&self) -> Option<&'static str> {
+        let conflicts = &self.history_conflicts;
+        let is_refused = conflicts.refused_position.is_some_and(|position| position == self.get_map().get_position());
+        conflicts.is_old_copy.then_some(OLD_COPY_PROBLEM).or(is_refused.then_some(REFUSAL_PROBLEM))
+    }
+
+    pub(super) fn is_old_copy(&self) -> bool {
+        self.history_conflicts.is_old_copy
+    }
+
+    pub(super) fn mark_as_old_copy(&mut self) {
+        if !std::mem::replace(&mut self.history_conflicts.is_old_copy, true) {
+            tracing::error!("this node has another history than its peers: {OLD_COPY_PROBLEM}");
+            self.notify_own_shards();
+        }
+    }
+
+    /// The grown cluster never contacts a shard that was added to the copy.
+    pub(super) fn notify_own_shards(&mut self) {
+        if self.is_old_copy() {
+            let map = self.get_map().clone();
+            let own = self.config.node.clone();
+            for shard in map.nodes.values().filter(|node| node.process_id == own.process_id && node.id != own.id) {
+                self.send_message(shard.peer_address.clone(), PeerMessage::OldCopy);
+            }
+        }
+    }
+
+    /// Receives the nodes that the controller at `position` refuses. The node of its leader tells them.
+    pub(super) fn handle_refused_nodes(&mut self, position: MapPosition, addresses: Vec<PeerAddress>) {
+        if self.get_map().get_controller_members().first() == Some(&self.config.node.id) {
+            for address in &addresses {
+                self.send_message(address.clone(), PeerMessage::RegistrationRefusal(position));
+            }
+        }
+        self.history_conflicts.refused_position = None;
+        self.history_conflicts.refused_addresses = addresses;
+    }
+
+    pub(super) fn handle_registration_refusal(&mut self, now: MonotonicTime, controller_position: MapPosition) {
+        // A deposed leader refuses every later map, and an old copy of the controller must not stop a working cluster.
+        if self.get_map().descends_from(controller_position) || self.is_controller_reachable(now) {
+            return;
+        }
+        if self.history_conflicts.refused_position.replace(self.copy.published.get_position()).is_none() {
+            tracing::error!("this node cannot register: {REFUSAL_PROBLEM}");
+        }
+    }
+
+    /// Returns the known nodes of which one must answer before this node accepts an unknown one that has contacted it.
+    pub(super) fn list_awaited_known_nodes(&self, now: MonotonicTime) -> Vec<NodeId> {
+        let is_recent = |time| now - time < get_down_timeout(self.get_map());
+        if self.copy.state == DiskState::Confirmed || !self.history_conflicts.unknown_contact_at.is_some_and(is_recent)
+        {
+            return Vec::new();
+        }
+        self.iterate_known_peers().filter(|node| node.shard_index == 0).map(|node| node.id).collect()
+    }
+
+    pub(super) fn list_history_conflicts(
+        &self,
+        descriptions: &BTreeMap<NodeId, NodeDescription>,
+    ) -> Vec<HistoryConflict> {
+        let mut conflicts = BTreeSet::new();
+        let mut add_conflict = |address: &str, kind, awaited_nodes: &[NodeId], problem: &str| {
+            let peer_address = coppicedb_protocol::parse_shard_address(address).0.to_owned();
+            let message = format!("the node at {peer_address} is not in use: {problem}");
+            conflicts.insert(HistoryConflict { peer_address, kind, awaited_nodes: awaited_nodes.to_vec(), message });
+        };
+        let is_refused = self.find_history_problem() == Some(REFUSAL_PROBLEM);
+        let own_address = is_refused.then_some(&self.config.node.peer_address);
+        for address in self.history_conflicts.refused_addresses.iter().chain(own_address) {
+            add_conflict(address, HistoryConflictKind::Refused, &[], REFUSAL_PROBLEM);
+        }
+        for description in descriptions.values() {
+            let Some(node) = self.get_map().nodes.get(&description.node_id) else { continue };
+            let awaited_nodes = &description.awaited_known_nodes;
+            if description.is_old_copy {
+                add_conflict(&node.peer_address, HistoryConflictKind::OldCopy, &[], OLD_COPY_PROBLEM);
+            } else if !awaited_nodes.is_empty() && !awaited_nodes.iter().any(|id| descriptions.contains_key(id)) {
+                let problem = format!(
+                    "it has rebooted, and accepts the nodes that joined without its knowledge only after one of the nodes \
+                     {} has answered it; start one of them, or remove all of them, or empty its data directory",
+                    awaited_nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+                );
+                add_conflict(&node.peer_address, HistoryConflictKind::AwaitingKnownNode, awaited_nodes, &problem);
+            }
+        }
+        conflicts.into_iter().collect()
+    }
+}
