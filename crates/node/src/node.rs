@@ -399,6 +399,8 @@ impl Node {
             self.router.refuse_request(token, &request, "the node is shutting down");
         } else if self.map.cluster_id == 0 {
             self.router.refuse_request(token, &request, "the node has not joined a cluster");
+        } else if self.agent.find_history_problem().is_some() {
+            self.router.refuse_request(token, &request, "the node has another history than its cluster");
         } else if self.agent.find_preferred_cluster(self.now).is_some() {
             self.router.refuse_request(token, &request, "another cluster has the same join addresses");
         } else {

@@ -8,6 +8,7 @@ mod campaign;
 mod client;
 mod faults;
 mod latent_damage;
+mod old_copies;
 mod operator;
 mod partial_partition;
 mod placement;
@@ -24,4 +25,4 @@ mod world;
 
 pub use campaign::{CampaignReport, run_campaign};
 pub use scale::{ScaleOptions, run_scale};
-pub use simulation::{Counters, SeedReport, run_seed};
+pub use simulation::{Counters, FIRST_OLD_COPY_SEED, SeedReport, run_seed};

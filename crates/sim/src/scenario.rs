@@ -15,7 +15,7 @@ use crate::simulation::Simulation;
 use crate::workloads::Workloads;
 
 /// The time within which a cluster without faults finishes a phase.
-const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const PHASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The promised bound on the resolution of in-doubt transactions.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(30);
 const PARTITIONED_TRAFFIC_DURATION: Duration = Duration::from_secs(5);
@@ -112,7 +112,7 @@ impl Simulation {
     }
 
     /// Waits until no group has an intent or an outcome marker.
-    async fn wait_until_resolved(&self) -> Result<()> {
+    pub async fn wait_until_resolved(&self) -> Result<()> {
         loop {
             if let Some(AdminResponse::Activity(activity)) = self.send_admin_request(AdminRequest::Activity).await
                 && activity.unavailable_groups.is_empty()
@@ -134,7 +134,7 @@ impl Simulation {
     }
 
     /// Waits until no intent and no migration is left, and checks that the existing tables, and no others, are owned.
-    async fn check_trees(&self) -> Result<()> {
+    pub async fn check_trees(&self) -> Result<()> {
         self.wait_until_resolved().await?;
         loop {
             let map = self.get_map().context("a node is down")?;

@@ -14,6 +14,7 @@ use futures::executor::{LocalPool, LocalSpawner};
 use futures::future::{Either, RemoteHandle, select};
 use futures::task::LocalSpawnExt;
 
+use crate::old_copies::run_old_copy_simulation;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::run_scenario;
 use crate::world::{Event, World};
@@ -32,9 +33,15 @@ pub struct SeedReport {
     pub counters: Counters,
 }
 
+/// From this seed on, old copies of disks give the cluster a second history.
+pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
+
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed);
+    if seed >= FIRST_OLD_COPY_SEED {
+        return run_old_copy_simulation(rng);
+    }
     run_simulation(Profile::generate(&mut rng), rng, run_scenario)
 }
 

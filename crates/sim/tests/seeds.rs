@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use coppicedb_sim::{CampaignReport, run_campaign, run_seed};
+use coppicedb_sim::{CampaignReport, FIRST_OLD_COPY_SEED, run_campaign, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -11,6 +11,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
+const OLD_COPY_SEED_COUNT: u64 = 120;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
     "call id reused",
@@ -56,6 +57,14 @@ fn test_fixed_seeds_pass_and_reach_every_counted_branch() {
     // The nodes' counters are always present. The simulator's own appear once their branch has run.
     for name in counters.keys().copied().chain(BRANCH_NAMES.iter().copied()) {
         assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_old_copy_seeds_pass() {
+    let counters = run_seeds(FIRST_OLD_COPY_SEED..FIRST_OLD_COPY_SEED + OLD_COPY_SEED_COUNT).counters;
+    for name in ["all disks rolled back", "cluster restarted after its copy", "one-node copy took a write"] {
+        assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
     }
 }
 

@@ -59,6 +59,9 @@ pub(crate) struct Machine {
     pub backup: Option<VolumeImage>,
     /// It has left the cluster, and its process never starts again.
     pub is_retired: bool,
+    /// It has another history than the cluster, so no client, operator or fault chooses it, and no check reads it.
+    pub is_abandoned: bool,
+    pub has_join_addresses: bool,
     /// A fault has corrupted the data directory.
     pub may_be_damaged: bool,
     /// A fault makes the disk's operations fail until the next start.
@@ -88,6 +91,8 @@ impl World {
             node_id: None,
             backup: None,
             is_retired: false,
+            is_abandoned: false,
+            has_join_addresses: true,
             may_be_damaged: false,
             has_failing_disk: false,
             disk_full_until: Duration::ZERO,
@@ -100,9 +105,11 @@ impl World {
         self.start_process(index);
     }
 
-    /// Returns the machines that are not retired.
+    /// Returns the machines that are neither retired nor abandoned.
     pub fn list_machines(&self) -> Vec<MachineIndex> {
-        (0..self.machines.len()).filter(|&index| !self.machines[index].is_retired).collect()
+        (0..self.machines.len())
+            .filter(|&index| !self.machines[index].is_retired && !self.machines[index].is_abandoned)
+            .collect()
     }
 
     /// Returns the machines that are neither retired nor gateway-only.
@@ -159,6 +166,7 @@ impl World {
     fn build_node_config(&self, index: MachineIndex) -> NodeConfig {
         let machine_count = self.machines.len().max(self.profile.machine_count);
         let data_machines = (0..machine_count).filter(|&index| !self.profile.is_gateway_only(index));
+        let data_machines = data_machines.filter(|_| self.machines[index].has_join_addresses);
         NodeConfig {
             join_addresses: data_machines.take(self.profile.max_join_address_count).map(build_address).collect(),
             is_gateway_only: self.profile.is_gateway_only(index),

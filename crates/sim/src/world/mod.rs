@@ -132,6 +132,12 @@ impl World {
         false
     }
 
+    /// A rollback of all disks takes terms and configurations back.
+    pub fn forget_leaders(&mut self) {
+        self.highest_terms.clear();
+        self.configuration_monitor = ConfigurationMonitor::default();
+    }
+
     pub fn report_failure(&mut self, message: String) {
         self.failure.get_or_insert(format!("at time={:?}: {message}", self.now));
     }

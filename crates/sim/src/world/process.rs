@@ -335,11 +335,14 @@ impl World {
         machine.core_busy_until.set(end);
         thread.shard.get_node_mut().record_turn_duration(end - start);
         process.paused_until = process.paused_until.max(end);
-        for (group_id, term, _) in thread.shard.get_node().iterate_partition_leaders() {
+        for (group_id, term, _) in thread.shard.get_node().iterate_partition_leaders().filter(|_| !machine.is_abandoned)
+        {
             let highest_term = self.highest_terms.entry(group_id).or_default();
             *highest_term = term.max(*highest_term);
         }
-        if let Err(error) = self.configuration_monitor.check_node(thread.shard.get_node()) {
+        if !machine.is_abandoned
+            && let Err(error) = self.configuration_monitor.check_node(thread.shard.get_node())
+        {
             self.failure.get_or_insert(format!("at time={:?}: {error}", self.now));
         }
         self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
