@@ -121,3 +121,33 @@ impl ClusterMap {
         other.is_superseded_by(self.get_position(), self.get_controller_members())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_stamp_matches_only_at_the_same_epoch_and_always_does_for_the_current_version() {
+        let histories = [vec![(3, 10), (6, 11), (8, 12)], vec![(3, 10), (5, 20)], vec![(3, 10)], vec![(2, 30)]];
+        let create_map = |epochs: &Vec<(u64, u64)>, version| {
+            let epochs = MapEpochs(epochs.iter().copied().filter(|epoch| epoch.0 <= version).collect());
+            ClusterMap { version, epochs, ..ClusterMap::default() }
+        };
+        let maps: Vec<_> =
+            histories.iter().flat_map(|epochs| (1..10).map(|version| create_map(epochs, version))).collect();
+        for (sender, receiver) in maps.iter().flat_map(|sender| maps.iter().map(move |receiver| (sender, receiver))) {
+            let lower_version = sender.version.min(receiver.version);
+            let is_same = sender.epochs.find_epoch(lower_version) == receiver.epochs.find_epoch(lower_version);
+            for seen_version in (1..10).map(Some).chain([None]) {
+                let comparison = receiver.compare_history(sender.create_history_stamp(seen_version));
+                if !is_same || seen_version == Some(receiver.version) {
+                    assert_eq!(
+                        comparison == HistoryComparison::Same,
+                        is_same,
+                        "{sender:?}, {receiver:?}, {seen_version:?}"
+                    );
+                }
+            }
+        }
+    }
+}

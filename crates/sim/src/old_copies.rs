@@ -72,7 +72,8 @@ impl Simulation {
             }
             let isolation_end = self.isolate_machines(&[0], choose_duration(&mut rng, 500.0..12e3));
             self.restart_first_machine(false);
-            while self.get_time() < isolation_end {
+            // A copy that has not led yet joins the cluster, which would execute a write that is still pending.
+            while self.get_time() + 2 * WRITE_TIMEOUT < isolation_end {
                 self.write_to_copy().await;
                 if rng.u8(..100) == 0 {
                     let termination = if rng.bool() { Termination::Crash } else { Termination::PowerLoss };

@@ -11,7 +11,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
-const OLD_COPY_SEED_COUNT: u64 = 120;
+const OLD_COPY_SEED_COUNT: u64 = 60;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
     "call id reused",

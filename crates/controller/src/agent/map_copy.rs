@@ -346,3 +346,15 @@ impl Agent {
         self.outputs.push(AgentOutput::Persist(encode(&stored)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_copy_of_directory_version_8_opens_as_active() {
+        let stored = StoredCopy::Version1 { map: VersionedMap::default().build_delta(0), removed_nodes: [].into() };
+        let copy = MapCopy::from_stored(&encode(&stored), NodeId(1)).unwrap();
+        assert_eq!([copy.state, copy.durable_state], [DiskState::Active; 2]);
+    }
+}

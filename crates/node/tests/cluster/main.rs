@@ -12,6 +12,7 @@ mod harness;
 mod healed_partitions;
 mod health;
 mod heat;
+mod histories;
 mod known_issues;
 mod loaded_intents;
 mod lost_ledger;

@@ -4,9 +4,9 @@ use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// The node whose disk is not rolled back.
-const EXTRA_INDEX: usize = 3;
+pub const EXTRA_INDEX: usize = 3;
 
-fn create_cluster_with_gateway(data_node_count: usize) -> (Cluster, Table) {
+pub fn create_cluster_with_gateway(data_node_count: usize) -> (Cluster, Table) {
     let mut cluster = Cluster::start_waiting_nodes(data_node_count + 1, 1, |index, config| {
         config.is_gateway_only = index == data_node_count;
     });
@@ -18,7 +18,7 @@ fn create_cluster_with_gateway(data_node_count: usize) -> (Cluster, Table) {
 }
 
 /// Undoes `change_cluster` on the first `node_count` nodes.
-fn roll_back_nodes(cluster: &mut Cluster, node_count: usize, change_cluster: impl FnOnce(&mut Cluster)) {
+pub fn roll_back_nodes(cluster: &mut Cluster, node_count: usize, change_cluster: impl FnOnce(&mut Cluster)) {
     cluster.advance_time(3 * SECOND);
     let images: Vec<_> = cluster.disks[..node_count].iter().map(|disk| disk.create_image()).collect();
     change_cluster(cluster);
@@ -128,7 +128,7 @@ fn test_gateway_discards_a_removal_of_the_abandoned_history() {
 }
 
 /// Adds a data node and calls `change_cluster`. Then stops that node, and rolls the others back.
-fn abandon_data_node(cluster: &mut Cluster, change_cluster: impl FnOnce(&mut Cluster)) {
+pub fn abandon_data_node(cluster: &mut Cluster, change_cluster: impl FnOnce(&mut Cluster)) {
     roll_back_nodes(cluster, 3, |cluster| {
         cluster.add_node();
         cluster.advance_time(20 * SECOND);
@@ -186,7 +186,7 @@ fn count_lost_items(cluster: &mut Cluster, tables: &[Table]) -> usize {
 }
 
 #[test]
-fn test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election() {
+fn test_data_node_that_joined_after_the_snapshot_is_refused_and_wins_no_election() {
     for seed in 0..8 {
         let (mut cluster, tables) = create_cluster_with_abandoned_logs(seed);
         cluster.start_node(EXTRA_INDEX);
@@ -194,23 +194,21 @@ fn test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election
         force_elections(&mut cluster);
         assert_eq!(count_lost_items(&mut cluster, &tables), 0, "seed={seed}");
         let node_id = cluster.get_node(EXTRA_INDEX).get_node_id();
-        assert!(cluster.iterate_nodes().all(|(_, node)| node.get_map().is_node_removed(node_id)), "seed={seed}");
+        assert!(cluster.iterate_nodes().all(|(_, node)| !node.get_map().nodes.contains_key(&node_id)), "seed={seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 293")]
-fn test_data_node_that_joined_after_the_snapshot_wins_no_election_before_its_removal() {
+fn test_data_node_that_joined_after_the_snapshot_wins_no_election_while_the_controller_is_down() {
     for seed in 0..8 {
         let (mut cluster, tables) = create_cluster_with_abandoned_logs(seed);
         cluster.start_node(EXTRA_INDEX);
         force_elections(&mut cluster);
-        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "known issue 293: seed={seed}");
+        assert_eq!(count_lost_items(&mut cluster, &tables), 0, "seed={seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 279")]
 fn test_gateway_has_no_abandoned_map_while_the_controller_is_down() {
     let (mut cluster, table) = create_cluster_with_gateway(3);
     roll_back_nodes(&mut cluster, 3, |cluster| {
@@ -221,7 +219,7 @@ fn test_gateway_has_no_abandoned_map_while_the_controller_is_down() {
     cluster.advance_time(5 * SECOND);
     cluster.start_node(EXTRA_INDEX);
     cluster.advance_time(5 * SECOND);
-    assert!(!cluster.get_node(EXTRA_INDEX).get_map().is_table_dropped(table.0.id), "known issue 279");
+    assert!(!cluster.get_node(EXTRA_INDEX).get_map().is_table_dropped(table.0.id));
 }
 
 #[test]
@@ -276,7 +274,8 @@ fn test_old_disk_of_a_one_node_cluster_does_not_displace_the_nodes_that_joined_i
     });
     (1..3).for_each(|index| cluster.start_node(index));
     cluster.advance_time(20 * SECOND);
-    (0..3).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
+    (1..3).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
+    assert!(!can_read_items(&mut cluster, &table, 0));
 }
 
 #[test]
