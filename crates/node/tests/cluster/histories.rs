@@ -3,6 +3,8 @@
 use crate::reboots::{enlarge_map, reboot_node, store_map};
 use crate::rollbacks::{EXTRA_INDEX, abandon_data_node, create_cluster_with_gateway, roll_back_nodes};
 use crate::*;
+use coppicedb_controller::HistoryConflictKind;
+use coppicedb_node::{Node, NodeConfig};
 use coppicedb_storage::memory::DiskImage;
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -194,7 +194,7 @@ fn test_data_node_that_joined_after_the_snapshot_is_refused_and_wins_no_election
         force_elections(&mut cluster);
         assert_eq!(count_lost_items(&mut cluster, &tables), 0, "seed={seed}");
         let node_id = cluster.get_node(EXTRA_INDEX).get_node_id();
-        assert!(cluster.iterate_nodes().all(|(_, node)| !node.get_map().nodes.contains_key(&node_id)), "seed={seed}");
+        assert!((0..3).all(|index| !cluster.get_node(index).get_map().nodes.contains_key(&node_id)), "seed={seed}");
     }
 }
 

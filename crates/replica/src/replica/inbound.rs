@@ -61,9 +61,7 @@ impl Replica {
         // Raft takes a message of term 0 for a local command.
         let is_malformed = term == 0 || term == Term::MAX || from == self.core.id;
         let is_unsolicited = body.is_response() && !(is_current && self.core.get_configuration().contains(from));
-        // Such a node can have a log of higher terms from a history that a rollback has abandoned.
-        let is_removed = context.cluster.is_removed(from) && !self.core.get_configuration().contains(from);
-        if self.is_rejoining() || is_malformed || is_unsolicited || is_removed {
+        if self.is_rejoining() || is_malformed || is_unsolicited {
             // The sender can be the only member that a rejoining replica with an old configuration hears of.
             self.query_member(context, from);
             return None;
