@@ -46,3 +46,15 @@ That exposure grows by the same factors, 2 and 4. With exactly three zones, a wh
 
 ## Results
 
+These are single runs on four cores of a busy machine. Each run under load was verified, and no call failed.
+
+| Event | Result |
+| --- | --- |
+| Three of a zone's four nodes die | Nothing is copied in 130 s. The survivor keeps 50% free, and 19 groups stay under-replicated. |
+| The same, with a zone timeout of 30 s, and admission by free space alone | **The survivor still filled**, to 2% free, and all 25 groups were under-replicated for a while. |
+| The same, with resident replicas counted as twice their item bytes | It takes 7 replicas and keeps 30% free. The other 12 are reported as blocked. |
+| A node with 98 MB stops for 60 s | No snapshot is sent. |
+| The manual's rolling reboot and its returning zone, on 6 idle nodes | No replica moves. |
+
+The second row was the wrong guess. Logs and compactions made the free part of a volume of 1.4 GB swing by a fifth of it, so copies were admitted whenever it peaked, and a new replica starts smaller than it will be.
+The price of the fix is that a node gets no replica beyond 42% of its volume in item bytes, even if its data is cold and takes little more than that.

@@ -5,7 +5,7 @@ use super::find_leaders;
 use super::types::{ClusterStatus, GroupHealth, GroupStatus, NodeStatus};
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
-use crate::planner::ArrivingBytes;
+use crate::planner::Volumes;
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, NodeId, NodeRecord, NodeState};
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,10 +104,10 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let count_groups = |health| groups.iter().filter(|group| group.health == health).count() as u32;
     let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
     let get_size_bytes = |group_id| leaders.get(&group_id).map_or(0, |(_, group)| group.load.size_bytes);
-    let arriving_bytes = ArrivingBytes::new(map, get_size_bytes);
+    let volumes = Volumes::new(map, get_size_bytes);
     let get_disk = |node_id| descriptions.get(&node_id).map(|description| description.disk).unwrap_or_default();
     let has_space = |group_id, node: &NodeRecord| {
-        arriving_bytes.can_admit_copy(node.process_id, get_disk(node.id), get_size_bytes(group_id))
+        volumes.can_admit_copy(node.process_id, get_disk(node.id), get_size_bytes(group_id))
     };
     ClusterStatus {
         cluster_id: format!("{:x}", map.cluster_id),

@@ -1,7 +1,7 @@
 //! An index of the target placement that finds the best node for a replica without visiting every node.
 
 use super::shards::count_common_shards;
-use super::{ArrivingBytes, NodeObservation, Observations};
+use super::{NodeObservation, Observations, Volumes};
 use crate::DiskSpace;
 use crate::failure_domains::{DomainLevel, FailureDomains};
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
@@ -101,7 +101,7 @@ struct Candidates {
 pub(super) struct Layout<'a> {
     pub failure_domains: FailureDomains<'a>,
     pub nodes: Vec<NodeSlot>,
-    arriving_bytes: ArrivingBytes,
+    volumes: Volumes,
     /// Few enough nodes are degraded for the others to take their replicas.
     can_replace_degraded_nodes: bool,
     degraded_timeout: Duration,
@@ -167,7 +167,7 @@ impl<'a> Layout<'a> {
         let degraded_count = up_nodes.clone().filter(|node| node.is_degraded).count();
         let get_size_bytes = |group_id| observations.groups.get(&group_id).map_or(0, |group| group.load.size_bytes);
         let mut layout = Self {
-            arriving_bytes: ArrivingBytes::new(map, get_size_bytes),
+            volumes: Volumes::new(map, get_size_bytes),
             failure_domains: FailureDomains::new(map),
             can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
             degraded_timeout: map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR,
@@ -236,13 +236,13 @@ impl<'a> Layout<'a> {
     pub fn add_copy(&mut self, leader: NodeIndex, node: NodeIndex, size_bytes: u64) {
         self.update_node(node, |slot| slot.incoming_count += 1);
         self.nodes[leader].outgoing_count += 1;
-        self.arriving_bytes.add_copy(self.nodes[node].process_id, size_bytes);
+        self.volumes.add_copy(self.nodes[node].process_id, size_bytes);
     }
 
     /// Returns whether a replica of `size_bytes` is known to fit on the volume of `node`.
     fn can_admit_copy(&self, node: NodeIndex, size_bytes: u64) -> bool {
         let slot = &self.nodes[node];
-        let has_space = |disk| self.arriving_bytes.can_admit_copy(slot.process_id, disk, size_bytes);
+        let has_space = |disk| self.volumes.can_admit_copy(slot.process_id, disk, size_bytes);
         slot.reported_disk.map_or(size_bytes == 0, has_space)
     }
 

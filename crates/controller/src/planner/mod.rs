@@ -16,7 +16,7 @@ mod volumes;
 pub use absences::Absences;
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};
-pub(crate) use volumes::ArrivingBytes;
+pub(crate) use volumes::Volumes;
 
 use crate::{DiskSpace, ThreadUsage};
 use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};

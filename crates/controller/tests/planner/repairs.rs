@@ -46,6 +46,16 @@ fn test_arriving_replicas_leave_15_percent_of_a_large_volume_free() {
 }
 
 #[test]
+fn test_compacted_replicas_count_with_the_space_that_they_take_under_writes() {
+    let (mut model, zone_ids) = create_model(6);
+    let resident_gib = model.list_data_groups().filter(|group| group.members.contains(&zone_ids[0])).count() as u64;
+    let capacity_gib = (2 * (resident_gib + 1) * 100).div_ceil(85);
+    set_disk(&mut model, zone_ids[0], capacity_gib, capacity_gib - resident_gib);
+    model.set_state(zone_ids[1], NodeState::Down, true);
+    assert_eq!(start_copies(&mut model).len(), 1);
+}
+
+#[test]
 fn test_shards_of_a_process_share_the_space_of_their_volume() {
     let (mut model, zone_ids) = create_model(9);
     model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];

@@ -224,6 +224,7 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
         simulation.get_world().machines[0].disk.set_free_bytes(7 * TABLE_BYTES);
         [3, 6, 9].into_iter().for_each(|machine| simulation.get_world().stop_process(machine, Termination::PowerLoss));
         let mut blocked_moves = Vec::new();
+        let mut item_percent = 0;
         let end = simulation.get_time() + 180 * SECOND;
         while simulation.get_time() < end {
             simulation.sleep_for(SECOND).await;
@@ -235,10 +236,13 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
             let node_id = simulation.get_world().machines[0].node_id;
             let node = status.nodes.iter().find(|node| Some(node.id) == node_id).context("machine 0 is not listed")?;
             ensure!(100 * node.disk_free_bytes >= 15 * node.disk_capacity_bytes, "repairs have filled {node:?}");
+            item_percent = 100 * node.size_bytes / node.disk_capacity_bytes;
             blocked_moves = status.blocked_moves;
         }
         let group_ids = simulation.list_target_groups(0);
-        ensure!(group_ids.len() >= own_group_ids.len() + 3, "machine 0 has only group_ids={group_ids:?}");
+        ensure!(group_ids.len() > own_group_ids.len(), "machine 0 has only group_ids={group_ids:?}");
+        // Items may take half of 85% of the volume, and one table is under a tenth of it.
+        ensure!((33..=42).contains(&item_percent), "machine 0 has item_percent={item_percent}");
         let expected_ids = Vec::from_iter((0..=12).map(GroupId).filter(|group_id| !group_ids.contains(group_id)));
         let causes = Vec::from_iter(blocked_moves.iter().map(|blocked| (blocked.cause, &blocked.group_ids)));
         ensure!(causes == [(BlockCause::DiskSpace, &expected_ids)], "{blocked_moves:?}, expected_ids={expected_ids:?}");
