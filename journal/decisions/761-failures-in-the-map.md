@@ -31,6 +31,8 @@ The map can be older than the hint, so that node is only a candidate: tries in f
 A read travels through the first follower of the map, which can be silent too. The controller now lists a group's lagging voters last. That changes a group's record when its first follower starts or stops lagging.
 The two parts were not measured separately.
 
+In one run of 75 real processes on four cores, at 1,500 requests/s, p99 was 7 ms before a zone was paused. It was 115 and 1,245 ms in the first two seconds, and 4-7 ms in the other 48.
+
 ## What remains
 
 In the second after the zone's machines start again, p99 is about 950 ms, with and without this change. Its cause was not examined.
