@@ -8,4 +8,4 @@
 
 **Cost.** A dependency on `rpds`.
 
-**Test.** `test_only_unstored_samples_and_the_newest_one_stay_in_memory` and `test_pending_points_share_their_unchanged_tables` in `crates/backup/src/point_log.rs`.
+**Test.** `test_only_unstored_samples_and_the_newest_one_stay_in_memory` and `test_pending_points_share_their_unchanged_tables` in `crates/backup/src/archiving/points/point_log.rs`.

@@ -16,10 +16,10 @@ A member now stores at once only the samples that continue the log. Before it sk
 The restore of such a second warns that its order is unverified, as after any change of a leader.
 
 **Long outages.** A sample waited only about 50 s for its confirmation by the controller, so the earlier seconds of a longer outage were still a reported gap: 22 of 75.
-It now waits for 50 minutes (`backup/src/controller_outage.rs`). After its first ten requests it sends none until a later sample has got an answer, and a standby keeps all those samples for two more minutes.
+It now waits for 50 minutes (`backup/src/archiving/points/controller_outage.rs`). After its first ten requests it sends none until a later sample has got an answer, and a standby keeps all those samples for two more minutes.
 That costs the controller up to 3,000 confirmations at once for each member.
 
 **Still open.** The seconds before the last 50 minutes are a reported gap. So are those in which the only running member reached no group, because no quorum has confirmed its clock. No fix of that was attempted.
 
 **Tests.** `test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restarted_member_takes_over` in `crates/sim/src/backup/tests/points.rs`, which restores each of
-those seconds, `test_long_loss_of_the_controllers_quorum_leaves_no_gap` and the two after it, of which the last is the expected failure, and those in `crates/backup/src/missing_points.rs`.
+those seconds, `test_long_loss_of_the_controllers_quorum_leaves_no_gap` and the two after it, of which the last is the expected failure, and those in `crates/backup/src/archiving/points/missing_points.rs`.

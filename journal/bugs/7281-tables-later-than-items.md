@@ -5,7 +5,7 @@ That took 3 of 70 tries without a fault, and 10 of 16 while the controller's lea
 
 **Cause.** A sample took its timestamp first and its tables afterwards, and accepted changed tables within the same second. They could thus be up to 1 s later than the items. That included settings, such as a time to live.
 
-**First fix.** `backup/src/points.rs`. A sample compares the tables from before the pause of the writes with those from after its timestamp. If they differ, it asks the controller to confirm the earlier ones, as a late sample already did.
+**First fix.** `backup/src/archiving/points/samples.rs`. A sample compares the tables from before the pause of the writes with those from after its timestamp. If they differ, it asks the controller to confirm the earlier ones, as a late sample already did.
 If the controller cannot, as for a change within 100 ms, and a table was deleted or updated, the sample is taken again with a later timestamp, for up to four tries in its second.
 The leaders accept only one pause in 500 ms, so the restore of such a second warns that its order is unverified.
 

@@ -8,4 +8,4 @@
 
 **Cost.** Each step and each base in the backup's state gains a timestamp.
 
-**Test.** `test_status_has_exactly_the_refused_seconds_after_the_clocks_were_slow` in `crates/sim/src/backup/tests/clocks.rs`, and the tests in `crates/backup/src/gaps.rs`.
+**Test.** `test_status_has_exactly_the_refused_seconds_after_the_clocks_were_slow` in `crates/sim/src/backup/tests/clocks.rs`, and the tests in `crates/backup/src/archiving/gaps.rs`.

@@ -1,28 +1,22 @@
 //! Runs the coordinators on the node that leads the controller, and the workers on every node.
 
-use crate::backup_state::BACKUP_STATE_NAME;
-use crate::identities::register_identity;
-use crate::job::{JOB_STATE_NAME, run_job};
-use crate::job_cleanup::{CLEANUP_STATE_NAME, run_cleanups};
-use crate::missing_points::supply_missing_points;
-use crate::pending_start::complete_interrupted_start;
-use crate::points::{Samples, collect_samples};
-use crate::rounds::run_rounds;
-use crate::state::{StoredState, find_state_table};
-use crate::task::run_workers;
+use crate::archiving::backup_state::BACKUP_STATE_NAME;
+use crate::archiving::identities::register_identity;
+use crate::archiving::pending_start::complete_interrupted_start;
+use crate::archiving::points::missing_points::supply_missing_points;
+use crate::archiving::points::samples::{Samples, collect_samples};
+use crate::archiving::rounds::run_rounds;
+use crate::cluster::requests::find_controller_rank;
+use crate::cluster::state::{StoredState, find_state_table};
+use crate::jobs::cleanup::{CLEANUP_STATE_NAME, run_cleanups};
+use crate::jobs::job::{JOB_STATE_NAME, run_job};
+use crate::workers::run_workers;
 use crate::{Host, Result};
-use coppicedb_protocol::GroupId;
 use futures_util::future::{Either, join, join5, select};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{pin::pin, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-
-/// Returns the index of this node among the members of the controller's group, whose leader is the first.
-pub(crate) fn find_controller_rank(host: &impl Host) -> Option<usize> {
-    let node_id = host.get_node_id();
-    host.get_map().groups.get(&GroupId::CONTROLLER)?.members.iter().position(|&member| member == node_id)
-}
 
 fn is_coordinator(host: &impl Host) -> bool {
     find_controller_rank(host) == Some(0)

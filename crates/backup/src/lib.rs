@@ -2,63 +2,29 @@
 //!
 //! One node, the *coordinator*, divides the work into idempotent tasks, which the leaders' nodes execute in parallel.
 //! Everything reaches the cluster, the clock and the object store through [`Host`], so the simulator runs this code.
+//!
+//! Each layer uses only those before it: `format` and `cluster`, then `archiving`, then `jobs`. The entry points in
+//! `commands`, `coordinator` and `workers` use them all.
 
-mod backup_state;
-mod base;
-mod block;
-mod bounds;
-mod clock;
+mod archiving;
 mod cluster;
 mod commands;
-mod controller_outage;
 mod coordinator;
-mod dynamodb_format;
-mod earlier_release;
-mod evidence;
-mod gaps;
-mod group_clocks;
-mod history;
+mod format;
 mod host;
-mod identities;
-mod job;
-mod job_cleanup;
-mod job_owners;
-mod lease;
-mod listing;
-mod loading;
-mod log_index;
-mod manifest;
-mod missing_points;
-mod nearest_times;
-mod ordered_point;
-mod parts;
-mod pending_start;
-mod point_log;
-mod points;
-mod replay;
-mod retention;
-mod rounds;
-mod salvage;
-mod scan_progress;
-mod segment;
-mod selection;
-mod sorting;
-mod state;
-mod table_times;
-mod task;
-mod task_memory;
-mod tokens;
+mod jobs;
 mod unix_time;
-mod unlogged_tables;
-mod unresponsive_groups;
+mod workers;
 
-pub use commands::{BackupStatus, JobStatus, Request, Response, execute_request};
+pub use archiving::commands::BackupStatus;
+pub use archiving::gaps::{Gap, GapCause};
+pub use archiving::table_times::fetch_table_times;
+pub use commands::{Request, Response, execute_request};
 pub use coordinator::run_node;
-pub use evidence::TimeBounds;
-pub use gaps::{Gap, GapCause};
+pub use format::evidence::TimeBounds;
 pub use host::{Archive, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, S3Access};
-pub use loading::NewTable;
-pub use salvage::SalvageStep;
-pub use selection::Caveats;
-pub use table_times::fetch_table_times;
+pub use jobs::commands::JobStatus;
+pub use jobs::loading::NewTable;
+pub use jobs::salvage::SalvageStep;
+pub use jobs::selection::Caveats;
 pub use unix_time::{format_unix_ms, format_unix_time, parse_unix_time};

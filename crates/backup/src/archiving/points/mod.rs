@@ -1,0 +1,10 @@
+//! Records a restore point for each second, and proves what it can about its real time.
+
+pub(crate) mod bounds;
+mod clock;
+mod controller_outage;
+mod group_clocks;
+pub(crate) mod missing_points;
+mod ordered_point;
+pub(crate) mod point_log;
+pub(crate) mod samples;

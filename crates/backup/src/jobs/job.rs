@@ -1,0 +1,318 @@
+//! The coordinator of a restore, an import, an export or a salvage. A cluster runs one job at a time, and the next
+//! coordinator starts an interrupted one again.
+//!
+//! Invariant: a restored token exists only if its tables will be published, and they are published only once every token
+//! is loaded or has expired. A repeated transaction needs both the names and the token.
+
+use crate::archiving::backup_state::load_backup;
+use crate::archiving::unlogged_tables::fetch_unlogged_table_ids;
+use crate::cluster::requests::list_data_groups;
+use crate::cluster::state::StoredState;
+use crate::cluster::task::run_tasks;
+use crate::format::manifest::Manifest;
+use crate::jobs::cleanup::{finish_first_deletion, schedule_cleanup};
+use crate::jobs::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::jobs::lease::RENEWAL_INTERVAL;
+use crate::jobs::loading::{
+    NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables,
+};
+use crate::jobs::owners::{JobOwners, claim_temporary_directory};
+use crate::jobs::replay::{ArchivedPoint, MergeTask, Sink};
+use crate::jobs::salvage::{StagedSalvage, wait_for_renewal};
+use crate::jobs::task::JobTask;
+use crate::jobs::task_memory::fetch_task_bytes;
+use crate::{BackupError, Host, JobStatus, Location, Result};
+use coppicedb_model::TableId;
+use coppicedb_protocol::TOKEN_LIFETIME;
+use futures_util::future::{Either, OptionFuture, select};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cell::RefCell, pin::pin, time::Duration};
+
+pub(crate) const JOB_STATE_NAME: &str = "job";
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// A job fails after this many runs that ended with a transient error.
+const MAX_FAILURE_COUNT: u32 = 5;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum JobKind {
+    Restore {
+        point: ArchivedPoint,
+        table_suffix: String,
+        /// The archived tables whose time to live is not restored.
+        #[serde(default)]
+        unexpiring_table_ids: BTreeSet<TableId>,
+    },
+    Import {
+        source: Location,
+        table: NewTable,
+    },
+    Export {
+        point: ArchivedPoint,
+        table_id: TableId,
+        destination: Location,
+        directory: String,
+    },
+    Salvage(StagedSalvage),
+}
+
+/// The replicated state of the latest job.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Job {
+    /// `None` once the job has ended.
+    pub kind: Option<JobKind>,
+    pub status: JobStatus,
+    /// Every task has succeeded.
+    pub is_filled: bool,
+    /// The names of the tables are reserved, so the job ends only with their publication.
+    #[serde(default)]
+    pub is_committed: bool,
+    /// The planned input of a task, or 0 before the first run. Every run uses it, and so writes the same files.
+    #[serde(default)]
+    pub task_bytes: u64,
+    pub failure_count: u32,
+    #[serde(default)]
+    pub owners: JobOwners,
+    /// The first deletion of the ended job's objects is running. Its command waits, since the cluster may stop after it.
+    #[serde(default)]
+    pub is_deleting_objects: bool,
+}
+
+impl Job {
+    /// Returns whether a salvage command has further steps to send.
+    pub fn is_unfinished_salvage(&self) -> bool {
+        matches!(self.kind, Some(JobKind::Salvage(_))) && !self.is_filled
+    }
+
+    pub fn finish(&mut self, error: Option<String>) {
+        (self.kind, self.status.is_finished, self.status.error) = (None, true, error);
+    }
+}
+
+/// One run of a job's tasks.
+pub(crate) struct Progress {
+    status: RefCell<JobStatus>,
+    /// See [`Job::task_bytes`].
+    pub task_bytes: u64,
+}
+
+impl Progress {
+    pub async fn run_phase<T: DeserializeOwned>(
+        &self,
+        host: &impl Host,
+        phase: &str,
+        location: &Location,
+        tasks: Vec<JobTask>,
+    ) -> Result<Vec<T>> {
+        let task_count = tasks.len() as u64;
+        self.status.replace_with(|status| JobStatus {
+            phase: phase.into(),
+            task_count,
+            finished_task_count: 0,
+            ..status.clone()
+        });
+        run_tasks(host, location, tasks, || self.status.borrow_mut().finished_task_count += 1).await
+    }
+
+    async fn run_merges(&self, host: &impl Host, source: &Location, merges: Vec<MergeTask>) -> Result<Vec<DataFile>> {
+        let tasks = merges.into_iter().map(JobTask::Merge).collect();
+        let files: Vec<Option<DataFile>> = self.run_phase(host, "writing the items", source, tasks).await?;
+        Ok(files.into_iter().flatten().collect())
+    }
+}
+
+impl JobKind {
+    /// Returns the point of a backup that the job reads.
+    pub fn get_point(&self) -> Option<&ArchivedPoint> {
+        match self {
+            Self::Restore { point, .. } | Self::Export { point, .. } => Some(point),
+            Self::Import { .. } | Self::Salvage(_) => None,
+        }
+    }
+
+    /// Returns the tables that the job creates, with their ids in the archive.
+    pub async fn list_new_tables(&self, host: &impl Host) -> Result<Vec<(TableId, NewTable)>> {
+        Ok(match self {
+            Self::Restore { point, table_suffix, unexpiring_table_ids } => {
+                let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
+                let tables = manifest.list_tables(point.point).0.into_iter().map(|table| {
+                    let key_schema = table.key_schema.clone();
+                    let mut settings = table.settings.clone();
+                    settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
+                    (table.id, NewTable { name: format!("{}{table_suffix}", table.name), key_schema, settings })
+                });
+                tables.collect()
+            }
+            Self::Import { table, .. } => vec![(TableId::default(), table.clone())],
+            Self::Export { .. } => Vec::new(),
+            Self::Salvage(staged) => staged.list_tables(host).await?,
+        })
+    }
+
+    async fn run_tasks(&self, host: &impl Host, job_id: u64, progress: &Progress) -> Result<()> {
+        match self {
+            Self::Restore { point, .. } => {
+                let mut table_ids = BTreeMap::new();
+                for (archived_id, table) in self.list_new_tables(host).await? {
+                    table_ids.insert(archived_id, table.create_hidden(host, job_id).await?);
+                }
+                let sinks = table_ids.iter().map(|(&archived_id, &id)| (archived_id, Sink::Table(id))).collect();
+                let merges = point.plan_merges(host, &sinks, progress).await?;
+                let count_merges = |id| merges.iter().filter(|merge| merge.get_table_id() == id).count();
+                spread_tables(host, table_ids.into_iter().map(|(archived_id, id)| (id, count_merges(archived_id))))
+                    .await;
+                progress.run_merges(host, &point.source, interleave_merges(host, merges)).await.map(drop)
+            }
+            Self::Import { source, table } => import_table(host, job_id, source, table, progress).await,
+            Self::Export { point, table_id, destination, directory } => {
+                let sink = Sink::Export { destination: destination.clone(), directory: directory.clone() };
+                let merges = point.plan_merges(host, &[(*table_id, sink)].into(), progress).await?;
+                let files = progress.run_merges(host, &point.source, merges).await?;
+                write_manifests(host, destination, directory, point.point, files).await
+            }
+            Self::Salvage(_) => unreachable!("`run_job` waits until the command has filled the tables"),
+        }
+    }
+}
+
+/// Reorders `merges`, which are in key order, so that those which run together load different groups.
+fn interleave_merges(host: &impl Host, merges: Vec<MergeTask>) -> Vec<MergeTask> {
+    let stride = merges.len().div_ceil(list_data_groups(&host.get_map()).len().max(1));
+    let mut merges: Vec<_> = merges.into_iter().enumerate().collect();
+    merges.sort_by_key(|(index, _)| index % stride);
+    merges.into_iter().map(|(_, merge)| merge).collect()
+}
+
+async fn import_table(
+    host: &impl Host,
+    job_id: u64,
+    source: &Location,
+    table: &NewTable,
+    progress: &Progress,
+) -> Result<()> {
+    let files = list_data_files(&host.open_archive(source)?).await?;
+    let table_id = table.create_hidden(host, job_id).await?;
+    let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
+    let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
+    spread_table(host, table_id, part_count).await;
+    let step_bytes = (progress.task_bytes as usize).min(host.get_config().object_bytes);
+    let create_task = |(object, file)| {
+        JobTask::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone(), step_bytes })
+    };
+    let tasks = files.into_iter().map(create_task).collect();
+    progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)
+}
+
+/// Completes `work` while it stores the progress of its tasks. The outer error is that of the state.
+async fn track_progress(
+    host: &impl Host,
+    state: &mut StoredState<Job>,
+    work: impl AsyncFnOnce(&Progress) -> Result<()>,
+) -> Result<Result<()>> {
+    let progress = Progress { status: RefCell::new(state.value.status.clone()), task_bytes: state.value.task_bytes };
+    let mut tasks = pin!(work(&progress));
+    loop {
+        if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
+            return Ok(result);
+        }
+        state.value.status = progress.status.borrow().clone();
+        state.save(host).await?;
+    }
+}
+
+/// Repeats `load_tokens`, which gets the name of its phase. Fails only once the missing tokens have expired.
+async fn retry_token_load(
+    host: &impl Host,
+    progress: &Progress,
+    load_tokens: impl AsyncFn(&str) -> Result<()>,
+) -> Result<()> {
+    let deadline = host.read_monotonic_clock() + TOKEN_LIFETIME;
+    let mut phase = String::from("loading the tokens");
+    loop {
+        let Err(error) = load_tokens(&phase).await else { return Ok(()) };
+        if host.read_monotonic_clock() >= deadline {
+            return Err(error.add_context("the tables are restored, but some transaction tokens expired unloaded"));
+        }
+        tracing::warn!(%error, "the job loads its tokens again");
+        phase = format!("loading the tokens again, after: {error}");
+        progress.status.borrow_mut().phase.clone_from(&phase);
+        host.sleep(TOKEN_RETRY_INTERVAL).await;
+    }
+}
+
+async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &JobKind) -> Result<()> {
+    let job_id = state.value.status.job_id;
+    if let Some(backup) = load_backup(host).await?.filter(|backup| backup.is_running(&host.get_map())) {
+        // The end of this job makes the groups forget some of them.
+        fetch_unlogged_table_ids(host, &backup).await?;
+    }
+    if state.value.task_bytes == 0 {
+        state.value.task_bytes = fetch_task_bytes(host).await?;
+        state.save(host).await?;
+    }
+    if !state.value.is_filled {
+        track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await??;
+        state.value.is_filled = true;
+        state.save(host).await?;
+    }
+    if !state.value.is_committed {
+        let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
+        reserve_names(host, job_id, &tables).await?;
+        state.value.is_committed = true;
+        state.save(host).await?;
+    }
+    // A token stands for the tables of the original names, all of them.
+    let token_result = match kind {
+        JobKind::Restore { point, table_suffix, .. }
+            if table_suffix.is_empty() && state.value.status.omitted_tables.is_empty() =>
+        {
+            let load_tokens = async |progress: &Progress| {
+                retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase).await).await
+            };
+            track_progress(host, state, load_tokens).await?
+        }
+        JobKind::Salvage(staged) => {
+            let load_tokens = async |progress: &Progress| {
+                retry_token_load(host, progress, async |_| staged.load_tokens(host).await).await
+            };
+            track_progress(host, state, load_tokens).await?
+        }
+        _ => Ok(()),
+    };
+    publish_tables(host, job_id).await?;
+    token_result.map_err(|error| BackupError::Permanent(error.to_string()))
+}
+
+/// Runs the current job to its end, or else deletes the tables that failed jobs have left.
+pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
+    claim_temporary_directory(host, &mut state).await?;
+    let Some(kind) = state.value.kind.clone() else {
+        finish_first_deletion(host, &mut state).await?;
+        return delete_abandoned_tables(host, state.value.status.job_id).await;
+    };
+    if state.value.is_unfinished_salvage() {
+        return wait_for_renewal(host, state).await;
+    }
+    let renew_lease = async {
+        loop {
+            if let Some(Err(error)) = OptionFuture::from(kind.get_point().map(|point| point.write_lease(host))).await {
+                tracing::warn!(%error, "the job's lease on its backup is not renewed");
+            }
+            host.sleep(RENEWAL_INTERVAL).await;
+        }
+    };
+    let result = select(pin!(complete_job(host, &mut state, &kind)), pin!(renew_lease)).await.factor_first().0;
+    state.value.failure_count += 1;
+    let can_retry = state.value.is_committed || state.value.failure_count < MAX_FAILURE_COUNT;
+    if matches!(result, Err(BackupError::Transient(_))) && can_retry {
+        return state.save(host).await;
+    }
+    if let Some(point) = kind.get_point() {
+        schedule_cleanup(host, state.value.status.job_id, point).await?;
+    }
+    state.value.finish(result.err().map(|error| error.to_string()));
+    state.value.is_deleting_objects = kind.get_point().is_some();
+    state.save(host).await?;
+    finish_first_deletion(host, &mut state).await
+}

@@ -1,0 +1,19 @@
+//! Restores, imports, exports and salvages.
+
+pub(crate) mod cleanup;
+pub(crate) mod commands;
+pub(crate) mod dynamodb_format;
+pub(crate) mod job;
+mod lease;
+pub(crate) mod loading;
+mod manifest_v1;
+mod nearest_times;
+mod owners;
+mod parts;
+mod replay;
+pub(crate) mod salvage;
+pub(crate) mod selection;
+mod sorting;
+pub(crate) mod task;
+pub(crate) mod task_memory;
+mod tokens;
