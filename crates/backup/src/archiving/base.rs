@@ -10,7 +10,6 @@ use crate::cluster::requests::{
 use crate::cluster::task::retry_task;
 use crate::format::block::{Block, RangeBlock};
 use crate::format::manifest::{Base, ObjectNames};
-use crate::jobs::loading::parse_job_id;
 use crate::{Archive, Host, Location, Result};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
@@ -113,7 +112,7 @@ async fn plan_ranges(
 
 /// Returns the users' tables, and those that a job is loading for them.
 fn iterate_scanned_tables(map: &ClusterMap) -> impl Iterator<Item = &Arc<TableRecord>> {
-    let hidden_tables = map.tables.values().filter(|table| parse_job_id(table).is_some() && !table.is_deleting);
+    let hidden_tables = map.tables.values().filter(|table| table.get_job_id().is_some() && !table.is_deleting);
     map.iterate_user_tables().chain(hidden_tables)
 }
 

@@ -7,7 +7,6 @@ use crate::archiving::backup_state::Backup;
 use crate::archiving::rounds::mark_log;
 use crate::cluster::requests::{fetch_current_map, list_data_groups};
 use crate::cluster::state::StoredState;
-use crate::jobs::loading::parse_job_id;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
 use futures_util::future::try_join_all;
@@ -29,7 +28,7 @@ pub(crate) async fn fetch_unlogged_table_ids(host: &impl Host, backup: &Backup) 
         let marks = list_data_groups(&map).into_iter().map(|group_id| mark_log(host, backup.epoch, group_id, None));
         let loaded_ids = try_join_all(marks).await?.into_iter().flat_map(|mark| mark.loaded_table_ids);
         // The upgrade has interrupted their job.
-        let hidden_ids = map.tables.values().filter(|table| parse_job_id(table).is_some()).map(|table| table.id);
+        let hidden_ids = map.tables.values().filter(|table| table.get_job_id().is_some()).map(|table| table.id);
         state.value = Some(loaded_ids.chain(hidden_ids).collect());
         state.try_save(host).await?;
     }

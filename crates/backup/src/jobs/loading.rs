@@ -8,8 +8,7 @@ use crate::format::block::divide_into_batches;
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, GroupId, HIDDEN_NAME_PREFIX, RESERVED_NAME_SEPARATOR, TablePublication,
-    TableRecord, TableSettings, parse_reserved_name,
+    ArchiveRequest, ArchiveResponse, GroupId, StoredTableName, TablePublication, TableRecord, TableSettings,
 };
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -33,17 +32,8 @@ pub struct NewTable {
     pub settings: TableSettings,
 }
 
-/// Returns the job that `table` is being loaded by, if any.
-pub(crate) fn parse_job_id(table: &TableRecord) -> Option<u64> {
-    table.name.strip_prefix(HIDDEN_NAME_PREFIX)?.split(':').next()?.parse().ok()
-}
-
 pub(crate) fn create_existence_error(name: &str) -> BackupError {
     BackupError::Permanent(format!("the table {name} exists, and is never overwritten; choose another name"))
-}
-
-pub(crate) fn format_hidden_name(job_id: u64, name: &str) -> String {
-    format!("{HIDDEN_NAME_PREFIX}{job_id}:{name}")
 }
 
 /// Returns `item` with its key, or why a PutItem would refuse it.
@@ -59,7 +49,8 @@ impl NewTable {
     pub(crate) async fn create_hidden(&self, host: &impl Host, job_id: u64) -> Result<TableId> {
         let settings =
             TableSettings { is_deletion_protected: false, time_to_live_attribute: None, ..self.settings.clone() };
-        Ok(create_table(host, &format_hidden_name(job_id, &self.name), &self.key_schema, &settings).await?.id)
+        let name = StoredTableName::Loading { job_id, final_name: &self.name }.format_name();
+        Ok(create_table(host, &name, &self.key_schema, &settings).await?.id)
     }
 
     fn build_publication(&self, table_id: TableId, name: String) -> TablePublication {
@@ -147,8 +138,9 @@ pub(crate) async fn reserve_names(host: &impl Host, job_id: u64, tables: &[NewTa
     let map = fetch_current_map(host).await?;
     let ids_by_name: BTreeMap<&str, TableId> = map.tables.values().map(|table| (&*table.name, table.id)).collect();
     let build_publication = |table: &NewTable| {
-        let name = format!("{HIDDEN_NAME_PREFIX}{job_id}{RESERVED_NAME_SEPARATOR}{}", table.name);
-        Some(table.build_publication(*ids_by_name.get(&*format_hidden_name(job_id, &table.name))?, name))
+        let loading_name = StoredTableName::Loading { job_id, final_name: &table.name }.format_name();
+        let reserved_name = StoredTableName::Reserved { job_id, final_name: &table.name }.format_name();
+        Some(table.build_publication(*ids_by_name.get(&*loading_name)?, reserved_name))
     };
     // An earlier coordinator has reserved the others.
     let publications: Vec<_> = tables.iter().filter_map(build_publication).collect();
@@ -174,9 +166,11 @@ pub(crate) async fn reserve_names(host: &impl Host, job_id: u64, tables: &[NewTa
 pub(crate) async fn publish_tables(host: &impl Host, job_id: u64) -> Result<()> {
     let map = fetch_current_map(host).await?;
     let build_publication = |table: &Arc<TableRecord>| {
-        Some(TablePublication {
+        let final_name = table.get_final_name();
+        let is_reserved = StoredTableName::parse_name(&table.name) == StoredTableName::Reserved { job_id, final_name };
+        is_reserved.then(|| TablePublication {
             table_id: table.id,
-            name: parse_reserved_name(&table.name).filter(|_| parse_job_id(table) == Some(job_id))?.into(),
+            name: final_name.into(),
             is_deletion_protected: table.settings.is_deletion_protected,
             time_to_live_attribute: table.settings.time_to_live_attribute.clone(),
         })
@@ -187,7 +181,7 @@ pub(crate) async fn publish_tables(host: &impl Host, job_id: u64) -> Result<()> 
 /// Deletes the tables that the failed jobs up to `last_job_id` have left.
 pub(crate) async fn delete_abandoned_tables(host: &impl Host, last_job_id: u64) -> Result<()> {
     for table in host.get_map().tables.values().filter(|table| !table.is_deleting) {
-        if parse_job_id(table).is_some_and(|job_id| job_id <= last_job_id) {
+        if table.get_job_id().is_some_and(|job_id| job_id <= last_job_id) {
             if table.settings.is_deletion_protected {
                 remove_deletion_protection(host, &table.name).await?;
             }

@@ -7,13 +7,11 @@ use crate::cluster::requests::create_system_table;
 use crate::cluster::state::{StoredState, open_state_table};
 use crate::jobs::commands::check_new_table;
 use crate::jobs::job::{JOB_STATE_NAME, Job, JobKind};
-use crate::jobs::loading::{
-    NewTable, build_loaded_item, delete_abandoned_tables, format_hidden_name, load_items, spread_table,
-};
+use crate::jobs::loading::{NewTable, build_loaded_item, delete_abandoned_tables, load_items, spread_table};
 use crate::jobs::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, JobStatus, Result};
 use coppicedb_model::{Item, TableId};
-use coppicedb_protocol::Timestamp;
+use coppicedb_protocol::{StoredTableName, Timestamp};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -54,7 +52,8 @@ pub(crate) struct StagedSalvage {
 
 impl StagedSalvage {
     pub async fn create_table(host: &impl Host, job_id: u64) -> Result<Self> {
-        let table_id = create_system_table(host, &format_hidden_name(job_id, STAGING_TABLE_NAME)).await?.id;
+        let name = StoredTableName::Loading { job_id, final_name: STAGING_TABLE_NAME }.format_name();
+        let table_id = create_system_table(host, &name).await?.id;
         Ok(Self { table_id, ..Self::default() })
     }
 

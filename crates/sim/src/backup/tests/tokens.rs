@@ -4,7 +4,7 @@ use super::*;
 use crate::client::CallHeaders;
 use coppicedb_backup::Response;
 use coppicedb_model::build_key;
-use coppicedb_protocol::{ClientRequest, TOKEN_LIFETIME, parse_reserved_name};
+use coppicedb_protocol::{ClientRequest, TOKEN_LIFETIME, TableState};
 use futures::future::{Either, select};
 use std::pin::pin;
 
@@ -186,7 +186,7 @@ impl BackupCheck {
         self.make_cluster_forget_trades().await?;
         self.delay_data_reads(5);
         self.start_restore(None, "").await?;
-        let is_reserving = |table: &Arc<TableRecord>| parse_reserved_name(&table.name).is_some();
+        let is_reserving = |table: &Arc<TableRecord>| table.get_state() == TableState::Reserved;
         while !self.simulation.get_map().is_some_and(|map| map.tables.values().any(is_reserving)) {
             self.simulation.sleep_for(POLL_INTERVAL).await;
         }
