@@ -10,6 +10,6 @@
 
 **Cost.** Each member of the controller's group sends four small requests a second while a backup runs.
 
-**Test.** `test_each_second_has_its_own_table_settings` in `crates/sim/src/backup/tests/`, and `earlier_release.rs` in `crates/backup`. The process tests of the upgrade expected a time to live in a second for which their archive cannot vouch. They now expect it in the manifest's last second, and the report with the same items in the earlier one.
+**Test.** `test_each_second_has_its_own_table_settings` in `crates/sim/src/backup/tests/`, and `manifest_v1.rs` in `crates/backup`. The process tests of the upgrade expected a time to live in a second for which their archive cannot vouch. They now expect it in the manifest's last second, and the report with the same items in the earlier one.
 
 **A limit** of the archives of 40d8802. A time to live that is disabled and enabled again within one manifest, and one that never changes, give the same archive. `test_time_to_live_that_was_disabled_only_within_one_manifest_gives_a_warning` checks the warning.

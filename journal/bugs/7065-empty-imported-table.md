@@ -10,6 +10,6 @@ In that release's manifests, a table that no base has is certainly whole if it s
 
 **Cost.** While a backup runs, a restore or an import also writes its items to the change log and the archive. It waits while a group holds a quarter of the log's limit, and fails if the destination stays down.
 
-**Test.** `test_loaded_table_is_restorable_from_its_first_second_although_it_is_deleted` and `test_table_that_is_loaded_during_the_start_of_a_backup_is_restorable` in `crates/sim/src/backup/tests/`, and `earlier_release.rs` in `crates/backup`.
+**Test.** `test_loaded_table_is_restorable_from_its_first_second_although_it_is_deleted` and `test_table_that_is_loaded_during_the_start_of_a_backup_is_restorable` in `crates/sim/src/backup/tests/`, and `manifest_v1.rs` in `crates/backup`.
 
 **A limit** of the archives of 40d8802. A table that is imported and deleted before the last round, and one that is created empty, give the same archive. `test_imported_table_that_was_deleted_before_the_last_round_is_named` checks the report.

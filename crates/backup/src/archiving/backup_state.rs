@@ -7,7 +7,7 @@ use crate::archiving::lease_expiry::LeaseObservation;
 use crate::archiving::retention::RetainedBase;
 use crate::archiving::scan_progress::ScanState;
 use crate::cluster::state::load_state;
-use crate::format::manifest::{ObjectNames, Point, parse_name_numbers};
+use crate::format::manifest::{ObjectNames, RestorePoint, parse_name_numbers};
 use crate::{Host, Location, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClusterMap, PeerAddress, Timestamp};
@@ -81,7 +81,7 @@ pub(crate) struct Backup {
     pub has_logged_all_loads: bool,
     /// When the base was adopted, while it has no point.
     pub base_timestamp: Option<Timestamp>,
-    pub latest_point: Option<Point>,
+    pub latest_point: Option<RestorePoint>,
     /// Each point after `latest_point` has the writes that were acknowledged before this Unix time.
     pub includes_writes_before_ms: Option<u64>,
     /// The latest ones, the oldest first.
@@ -91,9 +91,11 @@ pub(crate) struct Backup {
     /// When the latest round ended, or else when the backup started.
     pub round_timestamp: Option<Timestamp>,
     /// Why the latest round made nothing restorable.
-    pub problem: Option<String>,
+    #[serde(rename = "problem")]
+    pub last_error: Option<String>,
     /// Why the latest deletion of expired objects failed.
-    pub deletion_problem: Option<String>,
+    #[serde(rename = "deletion_problem")]
+    pub last_deletion_error: Option<String>,
 }
 
 /// Returns the latest backup, with the operator's latest settings.

@@ -9,7 +9,7 @@ use crate::archiving::task::ArchivingTask;
 use crate::cluster::requests::{delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
 use crate::cluster::state::{StoredState, open_state_table};
 use crate::cluster::task::run_task;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_protocol::{BACKUP_TABLE_NAME, Timestamp};
 use futures_util::future::try_join_all;
@@ -35,9 +35,11 @@ pub struct BackupStatus {
     #[serde(default)]
     pub gaps: Vec<Gap>,
     /// Why `latest_restorable_time` is not advancing.
-    pub problem: Option<String>,
+    #[serde(rename = "problem")]
+    pub last_error: Option<String>,
     /// Why the objects before the retention period are not being deleted.
-    pub deletion_problem: Option<String>,
+    #[serde(rename = "deletion_problem")]
+    pub last_deletion_error: Option<String>,
     /// The cluster has started from copied or rolled-back disks, and `backup start` has not been repeated since.
     #[serde(default)]
     pub is_unconfirmed: bool,
@@ -54,15 +56,15 @@ fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
     let measure_stall = |timestamp| measure_stall(timestamp, now);
     if let Some(age) = backup.round_timestamp.and_then(measure_stall) {
         let causes = "the destination or a group is slow or blocked, or a disk is full";
-        let last_error = backup.problem.iter().map(|problem| format!("; the last round failed: {problem}"));
+        let last_error = backup.last_error.iter().map(|error| format!("; the last round failed: {error}"));
         return Some(format!(
             "no round has ended for seconds={}; {causes}{}",
             age.as_secs(),
             String::from_iter(last_error)
         ));
     }
-    if backup.problem.is_some() {
-        return backup.problem.clone();
+    if backup.last_error.is_some() {
+        return backup.last_error.clone();
     }
     if backup.has_dropped_changes && backup.base_timestamp.is_none() {
         return Some(format!("{}, and the new scan of the tables has not ended", GapCause::DroppedChanges));
@@ -76,11 +78,12 @@ fn explain_stall(backup: &Backup, now: Timestamp) -> Option<String> {
 pub(crate) async fn describe_backup(host: &impl Host) -> Result<BackupStatus> {
     let Some(backup) = load_backup(host).await? else { return Ok(BackupStatus::default()) };
     let is_running = backup.is_running(&host.get_map());
-    let problem = if is_running { explain_stall(&backup, read_timestamp(host).await?) } else { backup.problem.clone() };
+    let last_error =
+        if is_running { explain_stall(&backup, read_timestamp(host).await?) } else { backup.last_error.clone() };
     let first_point = backup
         .bases
         .first()
-        .map(|base| Point { unix_seconds: base.first_unix_seconds, timestamp: base.first_timestamp });
+        .map(|base| RestorePoint { unix_seconds: base.first_unix_seconds, timestamp: base.first_timestamp });
     let gaps = first_point.zip(backup.latest_point).map(|(first, latest)| list_gaps(&backup.gaps, first, latest));
     Ok(BackupStatus {
         is_running,
@@ -89,8 +92,8 @@ pub(crate) async fn describe_backup(host: &impl Host) -> Result<BackupStatus> {
         gaps: gaps.unwrap_or_default(),
         destination: Some(backup.destination.url),
         retention_seconds: Some(backup.retention_seconds),
-        problem,
-        deletion_problem: backup.deletion_problem,
+        last_error,
+        last_deletion_error: backup.last_deletion_error,
         is_unconfirmed: backup.is_unconfirmed,
     })
 }

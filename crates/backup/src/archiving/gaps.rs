@@ -1,6 +1,6 @@
 //! The seconds within a backup that cannot be restored.
 
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use coppicedb_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -53,7 +53,7 @@ pub(crate) struct Discontinuity {
 pub(crate) fn record_gap(
     discontinuities: &mut Vec<Discontinuity>,
     previous_seconds: u64,
-    point: Point,
+    point: RestorePoint,
     cause: GapCause,
 ) {
     if point.unix_seconds != previous_seconds + 1 {
@@ -72,7 +72,11 @@ fn subtract_seconds(gaps: Vec<Gap>, &(start, end): &(u64, u64)) -> Vec<Gap> {
 }
 
 /// Returns the latest gaps between the first retained point and the latest one, in ascending order.
-pub(crate) fn list_gaps(discontinuities: &[Discontinuity], first_point: Point, latest_point: Point) -> Vec<Gap> {
+pub(crate) fn list_gaps(
+    discontinuities: &[Discontinuity],
+    first_point: RestorePoint,
+    latest_point: RestorePoint,
+) -> Vec<Gap> {
     let (first_seconds, latest_seconds) = (first_point.unix_seconds, latest_point.unix_seconds);
     let is_retained = |entry: &&Discontinuity| {
         entry.timestamp.map_or(entry.skipped.start > first_seconds, |timestamp| timestamp > first_point.timestamp)
@@ -98,7 +102,8 @@ mod tests {
 
     /// Returns the gaps of points with `seconds`, which are retained from `first_index` on.
     fn compute_gaps(seconds: &[u64], first_index: usize) -> Vec<(u64, u64)> {
-        let get_point = |index: usize| Point { unix_seconds: seconds[index], timestamp: Timestamp(index as u64) };
+        let get_point =
+            |index: usize| RestorePoint { unix_seconds: seconds[index], timestamp: Timestamp(index as u64) };
         let mut discontinuities = Vec::new();
         for index in 1..seconds.len() {
             record_gap(&mut discontinuities, seconds[index - 1], get_point(index), GapCause::UnrecordedTimes);
@@ -124,7 +129,8 @@ mod tests {
     fn test_gaps_of_an_earlier_release_are_listed() {
         let content =
             r#"[{"start":2,"end":3,"cause":"dropped_changes"},{"start":7,"end":8,"cause":"dropped_changes"}]"#;
-        let [first, latest] = [5, 10].map(|unix_seconds| Point { unix_seconds, timestamp: Timestamp::default() });
+        let [first, latest] =
+            [5, 10].map(|unix_seconds| RestorePoint { unix_seconds, timestamp: Timestamp::default() });
         let gaps = list_gaps(&serde_json::from_str::<Vec<_>>(content).unwrap(), first, latest);
         assert_eq!(gaps, [Gap { start: 7, end: 8, cause: GapCause::DroppedChanges }]);
     }

@@ -173,10 +173,10 @@ impl<H: Host> Archiver<'_, H> {
                 Err(error) => Err(error),
             };
             if let Err(error) = &result {
-                backup.problem = Some(error.to_string());
+                backup.last_error = Some(error.to_string());
             }
-            if backup.problem.is_some() && state.value.as_ref().is_some_and(|stored| stored.problem.is_none()) {
-                tracing::warn!(problem = backup.problem, "the backup is not advancing");
+            if backup.last_error.is_some() && state.value.as_ref().is_some_and(|stored| stored.last_error.is_none()) {
+                tracing::warn!(problem = backup.last_error, "the backup is not advancing");
             }
             let now = host.read_monotonic_clock();
             let elapsed = now - std::mem::replace(&mut ages_updated_at, now);
@@ -209,10 +209,10 @@ impl<H: Host> Archiver<'_, H> {
 
     fn finish_deletion(&self, backup: &mut Backup) {
         let Some(result) = self.deletion.borrow_mut().result.take() else { return };
-        if let (Err(error), None) = (&result, &backup.deletion_problem) {
+        if let (Err(error), None) = (&result, &backup.last_deletion_error) {
             tracing::warn!(%error, "the expired objects of the backup are not deleted");
         }
-        backup.deletion_problem = result.as_ref().err().map(BackupError::to_string);
+        backup.last_deletion_error = result.as_ref().err().map(BackupError::to_string);
         if let Ok((first_stored_number, lease_counts)) = result {
             backup.first_stored_number = first_stored_number;
             backup.record_leases(lease_counts);
@@ -320,8 +320,8 @@ impl<H: Host> Archiver<'_, H> {
             self.publish_points(&mut manifest, backup, cut, &unlogged_ids);
         }
         let scan_error = self.scan_progress.borrow().error.clone().filter(|_| manifest.base.is_none());
-        let scan_problem = scan_error.map(|error| format!("the scan of the tables repeats a task: {error}"));
-        backup.problem = failure.as_ref().map(BackupError::to_string).or(scan_problem);
+        let scan_message = scan_error.map(|error| format!("the scan of the tables repeats a task: {error}"));
+        backup.last_error = failure.as_ref().map(BackupError::to_string).or(scan_message);
         let names = backup.get_names(manifest.number);
         let manifest_name = manifest.generate_name(self.host, &names);
         history.record_manifest(manifest_name.clone());

@@ -5,7 +5,7 @@
 
 use crate::archiving::rounds::mark_log;
 use crate::cluster::requests::call_archive;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ArchiveRequest, GroupId, Timestamp};
@@ -22,7 +22,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct FirstMarks<'a> {
     pub group_ids: Vec<GroupId>,
     /// The last pending point before the marks.
-    pub last_point: Option<Point>,
+    pub last_point: Option<RestorePoint>,
     requests: FuturesUnordered<LocalBoxFuture<'a, (GroupId, Result<Timestamp>)>>,
     resolved_timestamps: BTreeMap<GroupId, Result<Timestamp>>,
 }
@@ -32,7 +32,7 @@ fn create_timeout_error(group_id: GroupId) -> BackupError {
 }
 
 impl<'a> FirstMarks<'a> {
-    pub fn new(host: &'a impl Host, epoch: TableId, group_ids: &[GroupId], last_point: Option<Point>) -> Self {
+    pub fn new(host: &'a impl Host, epoch: TableId, group_ids: &[GroupId], last_point: Option<RestorePoint>) -> Self {
         let requests = group_ids.iter().map(|&id| {
             mark_log(host, epoch, id, None).map(move |result| (id, result.map(|mark| mark.resolved))).boxed_local()
         });

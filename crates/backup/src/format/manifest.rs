@@ -82,7 +82,7 @@ pub(crate) fn parse_name_numbers(object_name: &str) -> impl Iterator<Item = u64>
 
 /// A restorable state: every write up to `timestamp`, which the cluster's hybrid clock showed in that second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Point {
+pub(crate) struct RestorePoint {
     pub unix_seconds: u64,
     pub timestamp: Timestamp,
 }
@@ -107,7 +107,7 @@ pub(crate) struct Base {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// The last seconds before the manifest's points that no base can restore. They give the ages of tokens.
-    pub unrestorable_points: Vec<Point>,
+    pub unrestorable_points: Vec<RestorePoint>,
     /// The seconds on which clocks disagreed, each with the lead of the clock that disagreed. Empty since version 4.
     pub clock_disagreements: BTreeMap<u64, i64>,
     /// The history continues from copied or rolled-back disks, and no operator has confirmed it.
@@ -136,7 +136,7 @@ pub(crate) struct Manifest {
     pub base: Option<Base>,
     /// The size of the segments since `base` was completed.
     pub log_bytes: u64,
-    pub points: Vec<Point>,
+    pub points: Vec<RestorePoint>,
     /// Each definition of a table, with the seconds of the points at which the table has it.
     pub tables: Vec<(Arc<TableRecord>, RangeInclusive<u64>)>,
     /// Those of `tables` that cannot be restored from `base`.
@@ -157,7 +157,7 @@ pub(crate) struct ChainLink {
     base: Option<Base>,
     _log_bytes: u64,
     /// Those of the header included.
-    pub points: Vec<Point>,
+    pub points: Vec<RestorePoint>,
     /// See [`Header::ordered_seconds`].
     #[serde(skip)]
     pub ordered_timestamps: Vec<Timestamp>,
@@ -235,7 +235,7 @@ impl Manifest {
     }
 
     /// Returns whether `point` is known to separate the writes in real time.
-    pub fn is_ordered(&self, point: Point) -> bool {
+    pub fn is_ordered(&self, point: RestorePoint) -> bool {
         self.header.as_ref().is_some_and(|header| header.ordered_seconds.contains(&point.unix_seconds))
     }
 
@@ -245,12 +245,12 @@ impl Manifest {
     }
 
     /// Returns `None` in a manifest of version 3 or lower.
-    pub fn get_time_evidence(&self, point: Point) -> Option<TimeEvidence> {
+    pub fn get_time_evidence(&self, point: RestorePoint) -> Option<TimeEvidence> {
         self.header.as_ref()?.time_evidence.get(&point.unix_seconds).copied()
     }
 
     /// Returns the tables of `point` that can be restored, and the others.
-    pub fn list_tables(&self, point: Point) -> (Vec<&TableRecord>, Vec<&TableRecord>) {
+    pub fn list_tables(&self, point: RestorePoint) -> (Vec<&TableRecord>, Vec<&TableRecord>) {
         let tables = self.tables.iter().filter(|(_, seconds)| seconds.contains(&point.unix_seconds));
         tables.map(|(table, _)| &**table).partition(|table| !self.uncovered_table_ids.contains(&table.id))
     }

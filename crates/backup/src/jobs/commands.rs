@@ -5,7 +5,7 @@ use crate::archiving::commands::measure_stall;
 use crate::cluster::requests::{fetch_table, read_timestamp};
 use crate::cluster::state::{StoredState, find_state_table, load_state, open_state_table};
 use crate::format::evidence::TimeBounds;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::jobs::dynamodb_format::write_start_marker;
 use crate::jobs::job::{JOB_STATE_NAME, Job, JobKind};
 use crate::jobs::loading::{NewTable, create_existence_error};
@@ -13,7 +13,7 @@ use crate::jobs::nearest_times::{Requirement, find_nearest_times};
 use crate::jobs::owners::{JobOwners, generate_temporary_directory};
 use crate::jobs::replay::ArchivedPoint;
 use crate::jobs::salvage::StagedSalvage;
-use crate::jobs::selection::{Caveats, ManifestSeconds, Selection, TimeChoice, list_manifest_seconds};
+use crate::jobs::selection::{ManifestSeconds, RestoreDiagnostics, Selection, TimeChoice, list_manifest_seconds};
 use crate::{Archive, BackupError, Host, Location, Result};
 use coppicedb_protocol::{JOB_TABLE_NAME, Timestamp, is_valid_table_name};
 use serde::{Deserialize, Serialize};
@@ -47,7 +47,7 @@ pub struct JobStatus {
     pub bounds: TimeBounds,
     /// What the archive cannot vouch for.
     #[serde(flatten)]
-    pub caveats: Caveats,
+    pub diagnostics: RestoreDiagnostics,
     /// The directory of an export, below its destination.
     pub directory: Option<String>,
     pub phase: String,
@@ -84,7 +84,7 @@ async fn describe_selection(
     status: &mut JobStatus,
 ) {
     let &Selection { point, ref manifest, .. } = selection;
-    status.caveats = selection.caveats.clone();
+    status.diagnostics = selection.diagnostics.clone();
     status.is_order_unverified = !manifest.is_ordered(point);
     status.bounds = manifest.get_time_evidence(point).map(|evidence| evidence.bounds).unwrap_or_default();
     if status.is_order_unverified {
@@ -103,7 +103,7 @@ pub(crate) async fn plan_restore(
     let archive = host.open_archive(&source)?;
     let manifests = list_manifest_seconds(&archive).await?;
     let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
-    let unexpiring_table_ids = selection.check_earlier_release(&archive, &manifests, None).await?;
+    let unexpiring_table_ids = selection.check_manifest_v1(&archive, &manifests, None).await?;
     let (_, omitted_tables) = selection.manifest.list_tables(selection.point);
     status.omitted_table_count = omitted_tables.len() as u64;
     status.omitted_tables =
@@ -114,8 +114,8 @@ pub(crate) async fn plan_restore(
 
 /// Returns a warning if `point`, the latest at the destination of `backup`, can lack more than a usual lag's writes at
 /// `now`. A recent point does if `backup` is behind, since it is then that of another history.
-fn explain_stale_export(backup: &Backup, point: Point, now: Timestamp) -> Option<String> {
-    let is_stale = |point: Point| measure_stall(point.timestamp, now).is_some();
+fn explain_stale_export(backup: &Backup, point: RestorePoint, now: Timestamp) -> Option<String> {
+    let is_stale = |point: RestorePoint| measure_stall(point.timestamp, now).is_some();
     (is_stale(point) || backup.latest_point.is_none_or(is_stale)).then(|| {
         format!(
             "the backup is stopped or behind, so the export has the state of time={} and can lack every later write; \
@@ -148,11 +148,11 @@ pub(crate) async fn plan_export(
         return Err(BackupError::Permanent(format!("the backup has no table {table_name} at {time}")));
     };
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
-    selection.check_earlier_release(&archive, &manifests, Some(table_id)).await?;
+    selection.check_manifest_v1(&archive, &manifests, Some(table_id)).await?;
     if let Some(backup) = backup.filter(|backup| {
         choice.time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
     }) {
-        selection.caveats.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
+        selection.diagnostics.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
     }
     describe_selection(&archive, &manifests, &selection, status).await;
     Ok(JobKind::Export { point: build_archived_point(host, source, &selection), table_id, destination, directory })

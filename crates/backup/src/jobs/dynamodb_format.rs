@@ -1,6 +1,6 @@
 //! DynamoDB's full export in the `DYNAMODB_JSON` format: two manifests, and gzipped files with one item on each line.
 
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::jobs::loading::{build_loaded_item, load_items};
 use crate::{Archive, BackupError, Host, Location, ObjectInfo, Result, format_unix_time};
 use bytes::Bytes;
@@ -43,8 +43,8 @@ struct DataLine {
     item: Item,
 }
 
-fn create_file_error(name: &str, problem: impl Display) -> BackupError {
-    BackupError::Permanent(format!("{name}: {problem}"))
+fn create_file_error(name: &str, message: impl Display) -> BackupError {
+    BackupError::Permanent(format!("{name}: {message}"))
 }
 
 fn iterate_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -98,7 +98,7 @@ pub(crate) async fn write_manifests(
     host: &impl Host,
     destination: &Location,
     directory: &str,
-    point: Point,
+    point: RestorePoint,
     mut files: Vec<DataFile>,
 ) -> Result<()> {
     files.retain(|file| file.item_count > 0);
@@ -161,10 +161,10 @@ async fn read_manifest(archive: &impl Archive, objects: &BTreeMap<&str, &ObjectI
         if !checksum.eq_ignore_ascii_case(hex::encode(digest).as_bytes())
             && checksum != base64_simd::STANDARD.encode_to_string(digest).as_bytes()
         {
-            let problem = format!("the file does not have the MD5 digest in {checksum_name}");
+            let message = format!("the file does not have the MD5 digest in {checksum_name}");
             return Err(create_file_error(
                 name,
-                format!("{problem}; after a deliberate edit, delete that checksum file"),
+                format!("{message}; after a deliberate edit, delete that checksum file"),
             ));
         }
     }
@@ -184,8 +184,8 @@ pub(crate) async fn list_data_files(archive: &impl Archive) -> Result<Vec<(Objec
     let summary: Summary = parse_json(&content).map_err(|error| create_file_error(SUMMARY_NAME, error))?;
     let kind = (summary.output_format.as_str(), summary.export_type.as_deref().unwrap_or(EXPORT_TYPE));
     if kind != (OUTPUT_FORMAT, EXPORT_TYPE) {
-        let problem = format!("a {} in {} is not supported, only a {EXPORT_TYPE} in {OUTPUT_FORMAT}", kind.1, kind.0);
-        return Err(create_file_error(SUMMARY_NAME, problem));
+        let message = format!("a {} in {} is not supported, only a {EXPORT_TYPE} in {OUTPUT_FORMAT}", kind.1, kind.0);
+        return Err(create_file_error(SUMMARY_NAME, message));
     }
     let mut files = Vec::new();
     for line in iterate_lines(&read_manifest(archive, &objects, &format!("{prefix}{FILE_LIST_NAME}")).await?) {
@@ -194,8 +194,8 @@ pub(crate) async fn list_data_files(archive: &impl Archive) -> Result<Vec<(Objec
     }
     let item_count: u64 = files.iter().map(|(_, file)| file.item_count).sum();
     if item_count != summary.item_count {
-        let problem = format!("its files have {item_count} items, and the summary has {}", summary.item_count);
-        return Err(create_file_error(FILE_LIST_NAME, problem));
+        let message = format!("its files have {item_count} items, and the summary has {}", summary.item_count);
+        return Err(create_file_error(FILE_LIST_NAME, message));
     }
     Ok(files)
 }
@@ -274,7 +274,7 @@ impl ImportFileTask {
             while !decoder.input.is_empty() {
                 let result;
                 (result, decoder) = host.run_blocking(move || (decoder.decode_batch(step_bytes), decoder)).await;
-                load_items(host, result.map_err(|problem| create_file_error(&name, problem))?).await?;
+                load_items(host, result.map_err(|message| create_file_error(&name, message))?).await?;
             }
         }
         let checksum = base64_simd::STANDARD.encode_to_string(decoder.digest.finalize());
@@ -282,8 +282,8 @@ impl ImportFileTask {
             return Err(create_file_error(&name, "the file does not have the manifest's md5Checksum"));
         }
         if decoder.item_count != file.item_count {
-            let problem = format!("it has {} items, and the manifest has {}", decoder.item_count, file.item_count);
-            return Err(create_file_error(&name, problem));
+            let message = format!("it has {} items, and the manifest has {}", decoder.item_count, file.item_count);
+            return Err(create_file_error(&name, message));
         }
         Ok(())
     }

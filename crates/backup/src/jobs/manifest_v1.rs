@@ -60,17 +60,17 @@ async fn read_manifests(archive: &impl Archive, names: Vec<&String>) -> Result<V
     Ok(manifests)
 }
 
-fn report_tables(messages: &mut Vec<String>, tables: &[&TableRecord], problem: &str) {
+fn report_tables(messages: &mut Vec<String>, tables: &[&TableRecord], message: &str) {
     if !tables.is_empty() {
         let names: Vec<_> = tables.iter().take(MAX_NAME_COUNT).map(|table| &table.name).collect();
-        messages.push(format!("table_count={} tables, among them tables={names:?}, {problem}", tables.len()));
+        messages.push(format!("table_count={} tables, among them tables={names:?}, {message}", tables.len()));
     }
 }
 
 impl Selection {
-    /// Adds the caveats of a point of the first format version, for all tables or for the items of `exported_id`.
+    /// Adds the diagnostics of a point of the first format version, for all tables or for the items of `exported_id`.
     /// Returns the tables whose time to live must stay disabled, because it may have been enabled after the point.
-    pub(crate) async fn check_earlier_release(
+    pub(crate) async fn check_manifest_v1(
         &mut self,
         archive: &impl Archive,
         manifests: &ManifestSeconds,
@@ -92,7 +92,7 @@ impl Selection {
 
     /// Reports what no manifest of that version has, and a step of its clock.
     fn report_format_limits(&mut self) {
-        self.caveats.warnings.push(
+        self.diagnostics.warnings.push(
             "an earlier release archived this second: its time is that of one clock, it has no transaction tokens, and \
              a table setting that changed and changed back within one manifest is not in it"
                 .into(),
@@ -139,16 +139,16 @@ impl Selection {
                 (false, false) => deleted.push(table),
             }
         }
-        let caveats = &mut self.caveats;
-        let problem = "are restored without their time to live, which may have been enabled after that second";
-        report_tables(&mut caveats.uncertainties, &expiring, problem);
-        report_tables(&mut caveats.uncertainties, &changed, "may have settings from after that second");
-        let problem =
+        let diagnostics = &mut self.diagnostics;
+        let message = "are restored without their time to live, which may have been enabled after that second";
+        report_tables(&mut diagnostics.uncertainties, &expiring, message);
+        report_tables(&mut diagnostics.uncertainties, &changed, "may have settings from after that second");
+        let message =
             "were deleted soon after their creation; one that was imported or restored lacks its loaded items";
-        report_tables(&mut caveats.uncertainties, &deleted, problem);
-        let problem = "were new when the backup ended; one that was imported or restored, and deleted at once, lacks its \
+        report_tables(&mut diagnostics.uncertainties, &deleted, message);
+        let message = "were new when the backup ended; one that was imported or restored, and deleted at once, lacks its \
                        loaded items";
-        report_tables(&mut caveats.warnings, &recent, problem);
+        report_tables(&mut diagnostics.warnings, &recent, message);
         expiring.iter().map(|table| table.id).collect()
     }
 }
@@ -157,8 +157,8 @@ impl Selection {
 mod tests {
     use super::*;
     use crate::format::block::Block;
-    use crate::format::manifest::{Base, Point};
-    use crate::jobs::selection::Caveats;
+    use crate::format::manifest::{Base, RestorePoint};
+    use crate::jobs::selection::RestoreDiagnostics;
     use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
     use coppicedb_protocol::{GroupId, LogPosition, TableSettings};
     use std::{ops::RangeInclusive, sync::Arc};
@@ -194,22 +194,28 @@ mod tests {
             positions: [(GroupId::CONTROLLER, position)].into(),
             base: Some(base),
             points: seconds
-                .map(|unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds * 10) })
+                .map(|unix_seconds| RestorePoint { unix_seconds, timestamp: Timestamp(unix_seconds * 10) })
                 .collect(),
             tables: Vec::from_iter((!table_seconds.is_empty()).then(|| (Arc::new(table), table_seconds))),
             ..Manifest::default()
         }
     }
 
-    fn build_selection(point: Point, manifest: Manifest) -> Selection {
-        Selection { point, manifest, manifest_name: String::new(), is_time_chosen: true, caveats: Caveats::default() }
+    fn build_selection(point: RestorePoint, manifest: Manifest) -> Selection {
+        Selection {
+            point,
+            manifest,
+            manifest_name: String::new(),
+            is_time_chosen: true,
+            diagnostics: RestoreDiagnostics::default(),
+        }
     }
 
     fn check_point(earlier: &Manifest, manifest: Manifest, later: Manifest, unix_seconds: u64) -> (bool, String) {
-        let point = Point { unix_seconds, timestamp: Timestamp(unix_seconds * 10) };
+        let point = RestorePoint { unix_seconds, timestamp: Timestamp(unix_seconds * 10) };
         let mut selection = build_selection(point, manifest);
         let table_ids = selection.compare_manifests(Some(earlier), &[later], None);
-        (table_ids.contains(&TABLE_ID), selection.caveats.uncertainties.join("; "))
+        (table_ids.contains(&TABLE_ID), selection.diagnostics.uncertainties.join("; "))
     }
 
     #[test]
@@ -240,7 +246,7 @@ mod tests {
         let mut selection = build_selection(manifest.points[2], manifest);
         selection.report_format_limits();
         assert!(selection.compare_manifests(Some(&earlier), &[later], None).is_empty(), "no manifest shows the change");
-        assert!(selection.caveats.warnings.concat().contains("changed and changed back"));
+        assert!(selection.diagnostics.warnings.concat().contains("changed and changed back"));
     }
 
     #[test]
@@ -249,10 +255,10 @@ mod tests {
         let check_clock = |initial_lead_seconds: u64, step_seconds: u64| {
             let hybrid_time = Duration::from_secs(1_000 + initial_lead_seconds);
             let timestamp = Timestamp(hybrid_time.as_nanos() as u64);
-            let point = Point { unix_seconds: hybrid_time.as_secs() + step_seconds, timestamp };
+            let point = RestorePoint { unix_seconds: hybrid_time.as_secs() + step_seconds, timestamp };
             let mut selection = build_selection(point, Manifest::default());
             selection.report_format_limits();
-            selection.caveats
+            selection.diagnostics
         };
         assert_eq!([check_clock(0, 0).uncertainties.len(), check_clock(0, 15).uncertainties.len()], [0, 1]);
         assert!(check_clock(15, 0).warnings.concat().contains("its time is that of one clock"));
@@ -265,7 +271,7 @@ mod tests {
             let manifest = build_manifest(6..=10, 10, None);
             let mut selection = build_selection(manifest.points[2], manifest);
             selection.compare_manifests(Some(&build_manifest(1..=5, 0, None)), later, None);
-            selection.caveats
+            selection.diagnostics
         };
         // Only a later manifest shows the deletion.
         assert!(check_table(&[build_manifest(11..=15, 10, None)]).uncertainties.concat().contains("orders"));

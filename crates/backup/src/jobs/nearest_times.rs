@@ -2,7 +2,7 @@
 
 use crate::Archive;
 use crate::format::block::REQUEST_CONCURRENCY;
-use crate::format::manifest::{Manifest, Point};
+use crate::format::manifest::{Manifest, RestorePoint};
 use crate::jobs::selection::ManifestSeconds;
 use futures_util::{StreamExt, future::join, stream};
 use std::collections::BTreeMap;
@@ -22,14 +22,14 @@ pub(crate) enum Requirement {
 
 /// One manifest's point of a second.
 pub(crate) struct Candidate {
-    point: Point,
+    point: RestorePoint,
     is_unconfirmed: bool,
     is_certain: bool,
     is_ordered: bool,
 }
 
 impl Candidate {
-    pub fn new(manifest: &Manifest, point: Point) -> Self {
+    pub fn new(manifest: &Manifest, point: RestorePoint) -> Self {
         let is_certain = match manifest.get_time_evidence(point) {
             Some(evidence) => evidence.list_uncertainties(point.unix_seconds).is_empty(),
             None => manifest.header.iter().all(|header| !header.clock_disagreements.contains_key(&point.unix_seconds)),

@@ -6,7 +6,7 @@
 //! so the two commute.
 
 use crate::format::block::{Block, RangeBlock, divide_into_batches, iterate_records, read_blocks, sum_block_bytes};
-use crate::format::manifest::{Point, read_manifest_chain};
+use crate::format::manifest::{RestorePoint, read_manifest_chain};
 use crate::jobs::dynamodb_format::{DataFile, write_data_file};
 use crate::jobs::job::Progress;
 use crate::jobs::loading::load_items;
@@ -172,7 +172,7 @@ impl MergeTask {
 pub(crate) struct ArchivedPoint {
     pub source: Location,
     pub manifest_name: String,
-    pub point: Point,
+    pub point: RestorePoint,
     /// The directory of the sorted log.
     pub temporary_directory: String,
 }

@@ -2,7 +2,7 @@
 
 use crate::format::evidence::{ClockStatus, describe_dispute};
 use crate::format::listing::list_own_objects;
-use crate::format::manifest::{MANIFEST_DIRECTORY, Manifest, Point, parse_name_numbers};
+use crate::format::manifest::{MANIFEST_DIRECTORY, Manifest, RestorePoint, parse_name_numbers};
 use crate::jobs::nearest_times::{Candidate, Requirement, find_nearest_times, is_ambiguous};
 use crate::{Archive, BackupError, Result, format_unix_time};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub(crate) struct TimeChoice {
 /// What the operator must know about the result of a job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
-pub struct Caveats {
+pub struct RestoreDiagnostics {
     /// Limits of the archive, which has no sign of a wrong result.
     pub warnings: Vec<String>,
     /// Signs that the result differs from the state of the chosen second.
@@ -35,12 +35,12 @@ pub(crate) type ManifestSeconds = BTreeMap<String, (u64, u64)>;
 
 /// A point with its manifest.
 pub(crate) struct Selection {
-    pub point: Point,
+    pub point: RestorePoint,
     pub manifest: Manifest,
     pub manifest_name: String,
     /// The operator has named the second, so it matters whether that name is right.
     pub is_time_chosen: bool,
-    pub caveats: Caveats,
+    pub diagnostics: RestoreDiagnostics,
 }
 
 pub(crate) async fn list_manifest_seconds(archive: &impl Archive) -> Result<ManifestSeconds> {
@@ -101,7 +101,13 @@ impl Selection {
             known_seconds.extend(manifest.points.iter().map(|point| point.unix_seconds));
             if let Some(&point) = manifest.points.iter().find(|point| point.unix_seconds == unix_seconds) {
                 let (manifest_name, is_time_chosen) = (name.clone(), time.is_some());
-                selections.push(Self { point, manifest, manifest_name, is_time_chosen, caveats: Caveats::default() });
+                selections.push(Self {
+                    point,
+                    manifest,
+                    manifest_name,
+                    is_time_chosen,
+                    diagnostics: RestoreDiagnostics::default(),
+                });
             }
         }
         let candidates = Vec::from_iter(selections.iter().map(|other| Candidate::new(&other.manifest, other.point)));
@@ -115,16 +121,16 @@ impl Selection {
                 let accepted_times = find_nearest_times(archive, manifests, unix_seconds, Requirement::Accepted).await;
                 return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
             }
-            selection.caveats.warnings = uncertainties;
+            selection.diagnostics.warnings = uncertainties;
             if evidence.clock_status == ClockStatus::Unsynchronized {
-                selection.caveats.warnings.push(
+                selection.diagnostics.warnings.push(
                     "no synchronized clock confirmed that time; it is that of the cluster's only machine, and the result \
                      is off by the error of its clock"
                         .into(),
                 );
             }
         } else {
-            selection.caveats.uncertainties.extend(ambiguity);
+            selection.diagnostics.uncertainties.extend(ambiguity);
         }
         selection.check_header();
         Ok(selection)
@@ -132,7 +138,7 @@ impl Selection {
 
     /// Reports that the second may have another name on a right clock.
     pub fn report_wrong_time(&mut self, message: String) {
-        let Caveats { warnings, uncertainties } = &mut self.caveats;
+        let RestoreDiagnostics { warnings, uncertainties } = &mut self.diagnostics;
         if self.is_time_chosen { uncertainties } else { warnings }.push(message);
     }
 
@@ -142,14 +148,14 @@ impl Selection {
             self.report_wrong_time(describe_dispute(self.point.unix_seconds, *lead));
         }
         if self.manifest.header.as_ref().is_some_and(|header| header.lacks_earlier_tokens) {
-            self.caveats.warnings.push(
+            self.diagnostics.warnings.push(
                 "that second precedes the first scan of the transaction tokens after an upgrade, so it can lack some \
                  from before the upgrade"
                     .into(),
             );
         }
         if self.manifest.is_unconfirmed() {
-            self.caveats.warnings.push(
+            self.diagnostics.warnings.push(
                 "this history began after disks were copied or rolled back, and nobody had confirmed it with `coppice \
                  backup start`, so it may be that of a copy; the seconds that a confirmed history has are \
                  restorable with --time"

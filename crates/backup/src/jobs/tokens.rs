@@ -7,7 +7,7 @@
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
 use crate::cluster::requests::create_response_error;
 use crate::format::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
-use crate::format::manifest::{ChainLink, Point, read_manifest_chain};
+use crate::format::manifest::{ChainLink, RestorePoint, read_manifest_chain};
 use crate::jobs::job::Progress;
 use crate::jobs::loading::send_load;
 use crate::jobs::replay::ArchivedPoint;
@@ -65,12 +65,12 @@ pub(crate) async fn load_tokens(
 /// set. Both jump if that process names the seconds, which looks like an outage. The lesser advance of the two, and at
 /// most [`POINT_INTERVAL`], is therefore taken as the time between two points: seconds without a point add no age.
 #[derive(Clone, Serialize, Deserialize)]
-struct PointAges(Vec<(Point, Duration)>);
+struct PointAges(Vec<(RestorePoint, Duration)>);
 
 impl PointAges {
     /// Adds those of the ascending `points` that precede the known ones. Returns a sequence below which every token has
     /// expired.
-    fn add_earlier_points(&mut self, points: &[Point]) -> Timestamp {
+    fn add_earlier_points(&mut self, points: &[RestorePoint]) -> Timestamp {
         let mut points = points.iter().rev();
         loop {
             let &(later, age) = self.0.last().expect("the list starts with the restored point");

@@ -248,7 +248,7 @@ fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(
     let job = wait_for_job(&client, client.fetch_response(request)?)?;
     let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) + &format_bounds(&job) };
     writeln!(stdout(), "{text}")?;
-    job.caveats.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
+    job.diagnostics.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
     if job.is_order_unverified {
         eprintln!("WARNING: {}", format_order_warning(&job));
     }
@@ -257,7 +257,7 @@ fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(
 
 /// Fails if the finished `job` has omitted a table, or cannot vouch for its result.
 fn check_job_result(job: JobStatus) -> Result<()> {
-    let mut problems = job.caveats.uncertainties;
+    let mut problems = job.diagnostics.uncertainties;
     if !job.omitted_tables.is_empty() {
         problems.push(format!(
             "table_count={} tables, among them tables={:?}, are not restored, because no scan of the backup had read \
@@ -276,10 +276,10 @@ mod tests {
     #[test]
     fn test_omitted_table_or_uncertainty_fails_the_command_and_is_named() {
         let mut job = JobStatus::default();
-        job.caveats.warnings.push("a warning".into());
+        job.diagnostics.warnings.push("a warning".into());
         check_job_result(job.clone()).unwrap();
         let incomplete_job = JobStatus { omitted_tables: vec!["guilds".into()], omitted_table_count: 1, ..job.clone() };
-        job.caveats.uncertainties.push("clocks disagreed".into());
+        job.diagnostics.uncertainties.push("clocks disagreed".into());
         for (job, expected_text) in [(incomplete_job, r#"["guilds"], are not restored"#), (job, "clocks disagreed")] {
             let error = check_job_result(job).unwrap_err();
             assert!(error.to_string().contains(expected_text), "error={error}");

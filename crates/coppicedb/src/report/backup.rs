@@ -39,11 +39,11 @@ pub fn format_backup_status(status: &BackupStatus) -> String {
         let [start, end] = [gap.start, gap.end].map(format_unix_time);
         text += &format!("Not restorable from this cluster's history: {start} to {end}, because {}.\n", gap.cause);
     }
-    if let Some(problem) = status.problem.as_ref().filter(|_| status.is_running) {
-        text += &format!("WARNING: the backup is not advancing: {problem}\n");
+    if let Some(message) = status.last_error.as_ref().filter(|_| status.is_running) {
+        text += &format!("WARNING: the backup is not advancing: {message}\n");
     }
-    if let Some(problem) = status.deletion_problem.as_ref().filter(|_| status.is_running) {
-        text += &format!("WARNING: the expired objects of the backup are not deleted: {problem}\n");
+    if let Some(message) = status.last_deletion_error.as_ref().filter(|_| status.is_running) {
+        text += &format!("WARNING: the expired objects of the backup are not deleted: {message}\n");
     }
     if status.is_unconfirmed && status.is_running {
         text += "WARNING: the backup has started a new history, because disks were copied or rolled back; on a copy of a \

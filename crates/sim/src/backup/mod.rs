@@ -8,7 +8,8 @@ use std::{rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_backup::{
-    BackupConfig, BackupError, BackupStatus, Caveats, Host, JobStatus, Location, Request, Response, TimeBounds,
+    BackupConfig, BackupError, BackupStatus, Host, JobStatus, Location, Request, Response, RestoreDiagnostics,
+    TimeBounds,
 };
 use coppicedb_protocol::Timestamp;
 use futures::future::{RemoteHandle, try_join};
@@ -158,10 +159,13 @@ impl BackupCheck {
             time += 1;
         };
         ensure!(job.time == Some(time), "a restore of time={time} gave restored_time={:?}", job.time);
-        let mut caveats = job.caveats.clone();
+        let mut diagnostics = job.diagnostics.clone();
         // A long outage widens the bounds of an unordered point. They and its contents are still checked.
-        caveats.warnings.retain(|text| !(job.is_order_unverified && text.contains("a group did not answer")));
-        ensure!(caveats == Caveats::default(), "a restore of time={time} has caveats={caveats:?}");
+        diagnostics.warnings.retain(|text| !(job.is_order_unverified && text.contains("a group did not answer")));
+        ensure!(
+            diagnostics == RestoreDiagnostics::default(),
+            "a restore of time={time} has diagnostics={diagnostics:?}"
+        );
         let name = format!("{TABLE_NAME}{table_suffix}");
         let table_id = loop {
             let map = self.simulation.get_map().unwrap_or_default();

@@ -3,7 +3,7 @@
 //! The proof compares only hybrid timestamps. Wall clocks name its two results, and nothing else.
 
 use crate::format::evidence::TimeBounds;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use coppicedb_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub(crate) struct ClockExchange {
 
 impl ClockExchange {
     /// Returns what is known of a pause of all groups at some moment of the second of `point`.
-    pub fn from_ordered_point(point: Point) -> Self {
+    pub fn from_ordered_point(point: RestorePoint) -> Self {
         let (sent_ms, timestamp) = (point.unix_seconds * 1_000, point.timestamp);
         Self { sent_ms, max_timestamp: timestamp, received_ms: sent_ms + 1_000, min_timestamp: timestamp }
     }
@@ -30,7 +30,7 @@ impl ClockExchange {
 ///
 /// `lower_bound_ms` is [`TimeBounds::includes_writes_before_ms`] of a point with no higher timestamp.
 pub(crate) fn compute_bounds(
-    points: &[(Point, Option<ClockExchange>)],
+    points: &[(RestorePoint, Option<ClockExchange>)],
     mut lower_bound_ms: Option<u64>,
 ) -> Vec<TimeBounds> {
     // Two points with different counts are named by different clocks, because the wall clocks were set back between them.
@@ -69,7 +69,7 @@ mod tests {
             max_timestamp: Timestamp(max),
         };
         let points = Vec::from_iter(points.iter().map(|&(unix_seconds, timestamp, exchange)| {
-            (Point { unix_seconds, timestamp: Timestamp(timestamp) }, exchange.map(build_exchange))
+            (RestorePoint { unix_seconds, timestamp: Timestamp(timestamp) }, exchange.map(build_exchange))
         }));
         let bounds = compute_bounds(&points, lower_bound_ms);
         bounds.iter().map(|bounds| [bounds.includes_writes_before_ms, bounds.excludes_writes_after_ms]).collect()

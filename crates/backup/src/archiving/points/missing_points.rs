@@ -11,7 +11,7 @@ use crate::archiving::points::samples::{Sample, Samples, find_backup_table};
 use crate::cluster::requests::find_controller_rank;
 use crate::cluster::state::StoredState;
 use crate::format::evidence::ClockStatus;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::GroupId;
@@ -28,8 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The seconds between the log's last point and the coordinator's next sample.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct MissingPoints {
-    pub after: Point,
-    pub before: Point,
+    pub after: RestorePoint,
+    pub before: RestorePoint,
 }
 
 impl MissingPoints {
@@ -42,8 +42,9 @@ impl MissingPoints {
 
     /// A disputed sample is excluded, because its second may be that of a wrong clock.
     fn accepts_sample(&self, sample: &Sample) -> bool {
-        let is_before =
-            |left: Point, right: Point| left.unix_seconds < right.unix_seconds && left.timestamp < right.timestamp;
+        let is_before = |left: RestorePoint, right: RestorePoint| {
+            left.unix_seconds < right.unix_seconds && left.timestamp < right.timestamp
+        };
         is_before(self.after, sample.point)
             && is_before(sample.point, self.before)
             && !matches!(sample.clock_status, ClockStatus::Disputed { .. })
@@ -58,7 +59,7 @@ pub(crate) fn has_standby(host: &impl Host) -> bool {
 ///
 /// A skipped second can never be stored afterwards, so the standby first waits for the others. The one with the most
 /// samples has the shortest delay.
-fn count_due_samples(last_point: Point, samples: &[Sample], request_age: Duration) -> usize {
+fn count_due_samples(last_point: RestorePoint, samples: &[Sample], request_age: Duration) -> usize {
     if request_age >= MIN_SKIP_DELAY + MIN_SKIP_DELAY / samples.len().max(1) as u32 {
         return samples.len();
     }
@@ -72,7 +73,7 @@ struct RequestProgress {
     /// The monotonic time at which the standby first read `request`.
     read_at: Duration,
     /// The last point that it has stored, or else [`MissingPoints::after`].
-    last_point: Point,
+    last_point: RestorePoint,
 }
 
 /// Appends the requested `samples` that are due to the log, and advances `progress`.
@@ -119,7 +120,7 @@ mod tests {
 
     #[test]
     fn test_only_undisputed_samples_between_both_points_are_accepted() {
-        let build_point = |unix_seconds, timestamp| Point { unix_seconds, timestamp: Timestamp(timestamp) };
+        let build_point = |unix_seconds, timestamp| RestorePoint { unix_seconds, timestamp: Timestamp(timestamp) };
         let missing_points = MissingPoints { after: build_point(10, 100), before: build_point(13, 130) };
         for (point, lead_seconds, expected) in [
             (build_point(11, 110), None, true),
@@ -138,7 +139,7 @@ mod tests {
 
     #[test]
     fn test_standby_skips_a_second_only_after_those_with_more_samples() {
-        let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
+        let build_point = |unix_seconds| RestorePoint { unix_seconds, timestamp: Timestamp(unix_seconds) };
         let build_sample = |&seconds: &u64| Sample { point: build_point(seconds), ..Sample::default() };
         for (seconds, request_age_ms, expected_count) in [
             (vec![1, 2, 3], 0, 3),

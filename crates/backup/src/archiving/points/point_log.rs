@@ -11,7 +11,7 @@ use crate::archiving::points::samples::{Sample, Samples, Tables, is_same_table};
 use crate::cluster::state::{StoredState, delete_state};
 use crate::format::block::divide_into_batches;
 use crate::format::evidence::ClockStatus;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{TableRecord, Timestamp};
@@ -36,15 +36,15 @@ enum Entry {
     DeleteTable(TableId),
     /// The fields of a [`Sample`] other than its tables.
     Sample {
-        point: Point,
+        point: RestorePoint,
         clock_status: ClockStatus,
         is_ordered: bool,
         exchange: Option<ClockExchange>,
     },
     /// Only earlier releases write this and the following variants.
-    Point(Point),
+    Point(RestorePoint),
     /// A point with the lead of [`ClockStatus::Disputed`].
-    DisputedPoint(Point, i64),
+    DisputedPoint(RestorePoint, i64),
     /// Follows a point that has [`Sample::is_ordered`], and holds its timestamp.
     Ordered(Timestamp),
 }
@@ -62,7 +62,7 @@ pub(crate) struct PointLog {
     bounds: StoredState<Bounds>,
     end_index: u64,
     tables: Tables,
-    last_point: Option<Point>,
+    last_point: Option<RestorePoint>,
     /// The index of each snapshot, and the timestamp of the point before it.
     snapshots: VecDeque<(u64, Timestamp)>,
     entries_since_snapshot: usize,
@@ -73,16 +73,16 @@ fn format_item_name(index: u64) -> String {
 }
 
 /// Returns whether `point` is a new second after `previous`. A wall clock that was set back gives earlier seconds.
-pub(crate) fn is_later_point(point: Point, previous: Option<Point>) -> bool {
+pub(crate) fn is_later_point(point: RestorePoint, previous: Option<RestorePoint>) -> bool {
     previous.is_none_or(|previous| point.timestamp > previous.timestamp && point.unix_seconds != previous.unix_seconds)
 }
 
-pub(crate) fn are_seconds_skipped(earlier: Point, later: Point) -> bool {
+pub(crate) fn are_seconds_skipped(earlier: RestorePoint, later: RestorePoint) -> bool {
     later.unix_seconds > earlier.unix_seconds + 1
 }
 
 /// Removes the samples up to `last_point`. The newest sample stays, so that the next one can share its tables.
-fn discard_stored_samples(samples: &mut VecDeque<Sample>, last_point: Option<Point>) {
+fn discard_stored_samples(samples: &mut VecDeque<Sample>, last_point: Option<RestorePoint>) {
     let stored_timestamp = last_point.map(|point| point.timestamp);
     while samples.len() > 1 && Some(samples[0].point.timestamp) <= stored_timestamp {
         samples.pop_front();
@@ -166,7 +166,7 @@ impl PointLog {
         self.end_index += 1;
     }
 
-    fn apply_point(&mut self, point: Point) -> Sample {
+    fn apply_point(&mut self, point: RestorePoint) -> Sample {
         self.last_point = Some(point);
         Sample { point, tables: self.tables.clone(), ..Sample::default() }
     }
@@ -269,7 +269,7 @@ mod tests {
 
     #[test]
     fn test_only_unstored_samples_and_the_newest_one_stay_in_memory() {
-        let build_point = |unix_seconds| Point { unix_seconds, timestamp: Timestamp(unix_seconds) };
+        let build_point = |unix_seconds| RestorePoint { unix_seconds, timestamp: Timestamp(unix_seconds) };
         for (stored_seconds, expected_count) in [(None, 4), (Some(2), 2), (Some(4), 1)] {
             let build_sample = |seconds| Sample { point: build_point(seconds), ..Sample::default() };
             let mut samples = (1..=4).map(build_sample).collect();
@@ -294,7 +294,7 @@ mod tests {
         let mut pending = VecDeque::new();
         log.apply_item(vec![Entry::PutTable(first_table.clone())], &mut pending);
         for index in 1..TABLE_COUNT as u64 {
-            let point = Point { unix_seconds: index, timestamp: Timestamp(index) };
+            let point = RestorePoint { unix_seconds: index, timestamp: Timestamp(index) };
             log.apply_item(vec![Entry::PutTable(build_table(index)), Entry::Point(point)], &mut pending);
         }
         let reference_count = Arc::strong_count(&first_table);

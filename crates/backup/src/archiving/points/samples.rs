@@ -18,7 +18,7 @@ use crate::cluster::requests::{
     call_archive, find_controller_rank, list_data_groups, list_groups_of_distinct_leaders, read_timestamp,
 };
 use crate::format::evidence::ClockStatus;
-use crate::format::manifest::Point;
+use crate::format::manifest::RestorePoint;
 use crate::{Host, Result};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
@@ -53,7 +53,7 @@ pub(crate) type Tables = rpds::RedBlackTreeMap<TableId, Arc<TableRecord>>;
 /// A point that is not yet restorable, with the tables of its time.
 #[derive(Clone, Default)]
 pub(crate) struct Sample {
-    pub point: Point,
+    pub point: RestorePoint,
     pub tables: Tables,
     pub clock_status: ClockStatus,
     /// The latest exchange of the sampling node. It is stored with the point, and so outlasts that node.
@@ -246,7 +246,7 @@ async fn confirm_sample(
         }
     }
     let clock_status = adjustment.clock_status;
-    let sample = Sample { point: Point { unix_seconds, timestamp }, tables, clock_status, ..Sample::default() };
+    let sample = Sample { point: RestorePoint { unix_seconds, timestamp }, tables, clock_status, ..Sample::default() };
     Some(SampleCandidate::Confirmed { sample: sample.into(), has_concurrent_change, group_ids, adjustment })
 }
 

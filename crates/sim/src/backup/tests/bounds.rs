@@ -98,7 +98,7 @@ impl BackupCheck {
     async fn check_bounds(&self, topology: &Topology, time: u64) -> Result<Vec<String>> {
         let job = self.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
         check_time_bounds(&topology.writes.borrow(), job.timestamp.context("the job has no timestamp")?, job.bounds)?;
-        Ok(job.caveats.warnings)
+        Ok(job.diagnostics.warnings)
     }
 
     /// Checks that `time` is refused, and that its bounds hold. Without `has_clock_difference`, it must have only item 1.

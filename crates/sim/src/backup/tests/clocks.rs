@@ -16,7 +16,7 @@ fn test_backup_starts_on_two_machines_although_the_other_clock_is_unreachable() 
         check.check_refusal(time, "no other machine answered").await?;
         // Without a time, the latest point is restored although it is uncertain.
         check.start_restore(None, "-latest").await?;
-        let warnings = check.wait_for_job().await?.caveats.warnings;
+        let warnings = check.wait_for_job().await?.diagnostics.warnings;
         ensure!(warnings.iter().any(|text| text.contains("no other machine answered")), "warnings={warnings:?}");
         Ok(())
     });
@@ -59,13 +59,13 @@ fn test_restore_reports_a_time_that_only_an_unsynchronized_clock_named() {
             let time = check.pass_second().await;
             check.wait_until_archived().await?;
             check.start_restore(Some(time), &format!("-{time}")).await?;
-            let warnings = check.wait_for_job().await?.caveats.warnings;
+            let warnings = check.wait_for_job().await?.diagnostics.warnings;
             ensure!(warnings.len() == expected_count, "other_clock_count={other_clock_count} warnings={warnings:?}");
         }
         // The only clock loses 6 s, so this second has a later write.
         let time = check.write_around_suspension().await?;
         check.start_restore(Some(time), "-copy").await?;
-        let warnings = check.wait_for_job().await?.caveats.warnings;
+        let warnings = check.wait_for_job().await?.diagnostics.warnings;
         ensure!(warnings.iter().any(|text| text.contains("no synchronized clock")), "warnings={warnings:?}");
         Ok(())
     });
@@ -124,7 +124,7 @@ fn test_restore_refuses_a_second_on_which_two_machines_disagreed() {
         check.check_refusal(time + 1, "clocks disagreed").await?;
         for (time, expected_count) in [(time - 1, 0), (time + 1, 1)] {
             let job = check.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
-            let warnings = &job.caveats.warnings;
+            let warnings = &job.diagnostics.warnings;
             ensure!(warnings.len() == expected_count, "time={time} has warnings={warnings:?}");
             ensure!(warnings.iter().all(|text| text.contains(&format_unix_time(time + 6))), "job={job:?}");
         }
@@ -142,7 +142,7 @@ fn test_restore_refuses_a_second_that_the_clocks_showed_twice() {
         let accepted_times = check.check_refusal(time, "twice").await?;
         check.check_restored_items(Some(*accepted_times.last().context("no time is suggested")?), &[]).await?;
         let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
-        ensure!(job.caveats.warnings.iter().any(|text| text.contains("twice")), "job={job:?}");
+        ensure!(job.diagnostics.warnings.iter().any(|text| text.contains("twice")), "job={job:?}");
         Ok(())
     });
 }
@@ -171,7 +171,7 @@ fn test_base_without_a_point_is_reported() {
         check.host.are_other_clocks_unreachable.set(true);
         check.sleep_seconds(3).await;
         check.start_backup(LONG_RETENTION_SECONDS).await?;
-        check.wait_for_problem("queries of their clocks").await.map(drop)
+        check.wait_for_error("queries of their clocks").await.map(drop)
     });
 }
 

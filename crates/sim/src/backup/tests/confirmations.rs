@@ -65,7 +65,7 @@ fn test_copy_at_the_same_addresses_inherits_no_confirmation() {
 #[test]
 fn test_copy_of_a_paused_cluster_inherits_no_confirmation() {
     run_test(async |check| {
-        select(pin!(check.wait_for_problem("another cluster writes")), pin!(check.extend_chain())).await;
+        select(pin!(check.wait_for_error("another cluster writes")), pin!(check.extend_chain())).await;
         check.store_pending_confirmation().await?;
         check.restart_cluster(|| check.host.directory_id.set(1)).await;
         check.end_interception();
@@ -130,7 +130,7 @@ fn test_rollback_in_the_same_directories_inherits_no_confirmation() {
 #[test]
 fn test_rollback_of_a_paused_cluster_inherits_no_confirmation() {
     run_test(async |check| {
-        select(pin!(check.wait_for_problem("another cluster writes")), pin!(check.extend_chain())).await;
+        select(pin!(check.wait_for_error("another cluster writes")), pin!(check.extend_chain())).await;
         select(pin!(check.sleep_seconds(15)), pin!(check.extend_chain())).await;
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.advance_and_roll_back().await;

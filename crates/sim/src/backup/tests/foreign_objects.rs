@@ -42,7 +42,7 @@ fn test_foreign_objects_do_not_pause_a_running_backup() {
         check.add_foreign_objects();
         check.sleep_seconds(60).await;
         let status = check.wait_for_backup(|_| true).await?;
-        ensure!(status.problem.is_none(), "status={status:?}");
+        ensure!(status.last_error.is_none(), "status={status:?}");
         check.restart_cluster(|| ()).await;
         ensure!(!check.wait_until_archived().await?.is_unconfirmed);
         Ok(())

@@ -25,8 +25,8 @@ impl BackupCheck {
         }
     }
 
-    pub(super) async fn check_paused(&self, problem: &str) -> Result<()> {
-        self.wait_for_problem(problem).await?;
+    pub(super) async fn check_paused(&self, message: &str) -> Result<()> {
+        self.wait_for_error(message).await?;
         let count_own = || self.list_manifests().iter().filter(|name| !name.ends_with(OTHER_MANIFEST_ID)).count();
         let expected_count = count_own();
         self.sleep_seconds(60).await;
@@ -113,7 +113,7 @@ fn test_block_level_copy_on_other_machines_does_not_continue_the_backup() {
 fn check_copy_at_the_same_addresses(set_identity: fn(&BackupCheck, u64)) {
     run_test(async move |check| {
         let count_warnings = async |table_suffix| {
-            anyhow::Ok(check.restore_tables(None, table_suffix).await?.context("a gap")?.caveats.warnings.len())
+            anyhow::Ok(check.restore_tables(None, table_suffix).await?.context("a gap")?.diagnostics.warnings.len())
         };
         check.put_item(1).await?;
         let original_time = check.wait_until_archived().await?.latest_restorable_time;

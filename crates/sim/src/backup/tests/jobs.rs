@@ -438,7 +438,7 @@ fn test_upgrade_archives_the_earlier_tokens_before_its_first_second() {
             check.delete_table(TABLE_NAME).await?;
             let job = check.restore_tables(Some(time), "").await?.context("the time is in a gap")?;
             ensure!(has_read_tokens.take(), "the restore of time={time} has read no scanned tokens");
-            let warning_count = job.caveats.warnings.iter().filter(|text| text.contains("tokens")).count();
+            let warning_count = job.diagnostics.warnings.iter().filter(|text| text.contains("tokens")).count();
             ensure!(warning_count == expected_count, "time={time}: {job:?}");
         }
         Ok(())

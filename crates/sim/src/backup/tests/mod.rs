@@ -112,8 +112,8 @@ impl BackupCheck {
         self.wait_for_backup(|status| status.latest_restorable_time > Some(time)).await
     }
 
-    async fn wait_for_problem(&self, text: &str) -> Result<BackupStatus> {
-        self.wait_for_backup(|status| status.problem.as_ref().is_some_and(|problem| problem.contains(text))).await
+    async fn wait_for_error(&self, text: &str) -> Result<BackupStatus> {
+        self.wait_for_backup(|status| status.last_error.as_ref().is_some_and(|message| message.contains(text))).await
     }
 
     fn intercept_requests(&self, intercept: impl Fn(&str, &str) -> Result<Duration, BackupError> + 'static) {

@@ -383,7 +383,7 @@ fn test_outage_beyond_one_hour_leaves_no_gap() {
 fn test_blocked_destination_is_reported_and_does_not_delay_the_next_backup() {
     run_test(async |check| {
         check.intercept_requests(|_, _| Ok(TEST_TIMEOUT));
-        check.wait_for_problem("no round has ended").await?;
+        check.wait_for_error("no round has ended").await?;
         check.execute_request(Request::BackupStop).await?;
         check.end_interception();
         check.start_backup(LONG_RETENTION_SECONDS).await?;
@@ -414,11 +414,11 @@ fn test_failed_deletion_is_reported_and_repeated() {
             _ => Ok(Duration::ZERO),
         });
         check.start_backup(10).await?;
-        check.wait_for_backup(|status| status.deletion_problem.as_deref() == Some("access is denied")).await?;
+        check.wait_for_backup(|status| status.last_deletion_error.as_deref() == Some("access is denied")).await?;
         check.start_backup(LONG_RETENTION_SECONDS).await?;
         check.sleep_seconds(20).await;
         check.end_interception();
-        check.wait_for_backup(|status| status.deletion_problem.is_none()).await?;
+        check.wait_for_backup(|status| status.last_deletion_error.is_none()).await?;
         ensure!(!check.host.archive.objects.borrow().contains_key(&first_name.context("there is no manifest")?));
         Ok(())
     });
@@ -481,7 +481,7 @@ fn test_changes_that_are_dropped_in_an_outage_are_reported_as_the_cause_of_the_g
         let _disk_filler = check.fill_disks_after_writes().await?;
         check.sleep_seconds(40).await;
         check.end_interception();
-        check.wait_for_problem("dropped changes").await?;
+        check.wait_for_error("dropped changes").await?;
         let gaps = check.wait_until_archived().await?.gaps;
         ensure!(gaps.iter().map(|gap| gap.cause).eq([GapCause::DroppedChanges]), "gaps={gaps:?}");
         Ok(())
@@ -585,9 +585,9 @@ fn test_first_scan_reports_a_task_that_it_repeats() {
             false => Ok(Duration::ZERO),
         });
         check.start_backup(LONG_RETENTION_SECONDS).await?;
-        check.wait_for_problem("repeats a task: the test's timeout").await?;
+        check.wait_for_error("repeats a task: the test's timeout").await?;
         check.end_interception();
-        ensure!(check.wait_until_archived().await?.problem.is_none());
+        ensure!(check.wait_until_archived().await?.last_error.is_none());
         Ok(())
     });
 }

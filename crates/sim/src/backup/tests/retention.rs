@@ -102,7 +102,7 @@ fn test_full_destination_deletes_only_its_expired_objects() {
             "PUT" => Err(BackupError::Transient("the destination is full".into())),
             _ => Ok(Duration::ZERO),
         });
-        check.wait_for_problem("the destination is full").await?;
+        check.wait_for_error("the destination is full").await?;
         check.put_item(2).await?;
         check.sleep_seconds(60).await;
         ensure!(check.count_objects("-index-") == 2, "a retained base is deleted");
