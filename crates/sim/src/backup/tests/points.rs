@@ -5,7 +5,7 @@ use crate::simulation::Simulation;
 use coppicedb_backup::GapCause;
 use coppicedb_model::Direction;
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, JOB_TABLE_NAME, ScanRequest};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, JOB_TABLE_NAME, ScanRequest};
 use futures::{FutureExt, future::RemoteHandle};
 
 fn build_time_to_live() -> TableChange {
@@ -207,6 +207,13 @@ fn test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restar
     }
 }
 
+/// Returns whether `machines` hold the quorum of a data group, so that their outage makes its restore points uncertain.
+fn has_data_quorum(simulation: &Simulation, map: &ClusterMap, machines: &[MachineIndex]) -> bool {
+    let is_included =
+        |&&id: &&_| simulation.get_world().find_machine(id).is_some_and(|index| machines.contains(&index));
+    map.iterate_active_data_groups().any(|group| group.members.iter().filter(is_included).count() > 1)
+}
+
 /// Stops the controller's followers for 12 s, and creates a table from `delay_seconds` into that outage on. If
 /// `restarted_count` is 1, the earlier leader's log survives.
 fn check_creation_during_controller_outage(delay_seconds: u64, restarted_count: usize) {
@@ -238,7 +245,11 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarted_count: 
         machines[1 + restarted_count..].iter().for_each(|&index| simulation.get_world().start_process(index));
         simulation.wait_until_replicated(None).await;
         for (time, is_expected) in [(time, false), (later_time, true)] {
-            check.check_restored_items(Some(time), &[]).await?;
+            // A data group can elect its leader later than the controller, and so after `later_time`.
+            let allow_uncertain = time == later_time && has_data_quorum(simulation, &map, &machines[1..]);
+            check.execute_request(build_restore(Some(time), &format!("-{time}"), allow_uncertain)).await?;
+            ensure!(check.wait_for_job().await?.omitted_tables.is_empty());
+            check.check_items(&format!("{TABLE_NAME}-{time}"), &[]).await?;
             ensure!(check.find_table(&format!("later0-{time}")).await?.is_some() == is_expected, "time={time}");
         }
         Ok(())
@@ -306,11 +317,7 @@ fn check_long_controller_outage(survivor_rank: usize, outage_seconds: u64, is_su
         let gaps = check.wait_until_archived().await?.gaps;
         let issue = if is_survivor_isolated { "known issue 244: " } else { "" };
         ensure!(gaps.is_empty(), "{issue}survivor_rank={survivor_rank} outage={outage:?} has left gaps={gaps:?}");
-        // The time is uncertain only if a data group has lost its quorum with the controller.
-        let is_stopped =
-            |&&id: &&_| simulation.get_world().find_machine(id).is_some_and(|index| machines.contains(&index));
-        let is_uncertain =
-            map.iterate_active_data_groups().any(|group| group.members.iter().filter(is_stopped).count() > 1);
+        let is_uncertain = has_data_quorum(simulation, &map, &machines);
         if is_uncertain {
             check.check_refusal(times[0], "a group did not answer").await?;
         }
