@@ -1,13 +1,15 @@
 //! Accepts the peer connections of a process, and passes each to the shard that it names.
 
+use crate::address_book::{AddressBook, Resolver, create_system_resolver};
 use crate::cluster_key::ClusterKey;
 use crate::handshake::accept_peer;
 use crate::tls::TlsEndpoints;
 use crate::transport::{HandshakeResult, Transport};
 use coppicedb_protocol::{format_shard_address, parse_shard_address};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use std::{io, net::SocketAddr};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 
@@ -27,11 +29,29 @@ pub struct PeerAcceptor {
 
 impl PeerAcceptor {
     /// Returns the acceptor of the process that peers reach at `address`, and a transport for each of its shards.
-    /// Without `cluster_key`, traffic is plaintext.
-    pub fn new(address: &str, cluster_key: Option<&ClusterKey>, shard_count: usize) -> (Self, Vec<Transport>) {
+    /// `listen_ip` is that of the listener, which can open after the first dial. Without `cluster_key`, traffic is plaintext.
+    pub fn new(
+        address: &str,
+        listen_ip: IpAddr,
+        cluster_key: Option<&ClusterKey>,
+        shard_count: usize,
+    ) -> (Self, Vec<Transport>) {
+        Self::with_resolver(address, listen_ip, cluster_key, shard_count, create_system_resolver())
+    }
+
+    /// Like [`Self::new`], with `resolver` in place of the system's.
+    pub fn with_resolver(
+        address: &str,
+        listen_ip: IpAddr,
+        cluster_key: Option<&ClusterKey>,
+        shard_count: usize,
+        resolver: Resolver,
+    ) -> (Self, Vec<Transport>) {
+        let address_book = AddressBook::new(resolver, listen_ip);
         let tls = cluster_key.map(TlsEndpoints::new);
         let addresses = (0..=u8::MAX).take(shard_count).map(|index| format_shard_address(address, index));
-        let transports: Vec<_> = addresses.map(|address| Transport::new(address, tls.clone())).collect();
+        let transports: Vec<_> =
+            addresses.map(|address| Transport::new(address, tls.clone(), address_book.clone())).collect();
         let senders = transports.iter().map(Transport::get_handshake_sender).collect();
         (Self { tls, senders, next_warning_at: Mutex::new(Instant::now()) }, transports)
     }

@@ -3,7 +3,9 @@
 //!
 //! Peers keep one session for each address, so two such processes would keep closing each other's connections.
 
-use crate::handshake::{Handshake, Hello, SessionId, dial_peer, read_handshake_frame};
+use crate::address_book::{AddressBook, AddressHints};
+use crate::dial::dial_peer;
+use crate::handshake::{Handshake, Hello, SessionId, read_handshake_frame};
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::{NodeId, PeerAddress};
 use std::{io, time::Duration};
@@ -14,6 +16,8 @@ pub struct AddressCheck {
     /// That of the transport of shard 0.
     pub(crate) incarnation: u64,
     pub(crate) tls: Option<TlsEndpoints>,
+    /// Has no hints, because the checks ask which process DNS leads to.
+    pub(crate) address_book: AddressBook,
 }
 
 impl AddressCheck {
@@ -36,6 +40,8 @@ impl AddressCheck {
         // A transport opens no session for a hello that names another destination, or its own address as the source
         // with another incarnation. That includes the process's own transport.
         let session_id = SessionId { incarnation: !self.incarnation, sequence: 0 };
-        dial_peer(Hello { source: address.clone(), destination: address.clone(), session_id }, self.tls.clone()).await
+        let hello =
+            Hello { source: address.clone(), destination: address.clone(), session_id, hints: AddressHints::default() };
+        dial_peer(hello, self.tls.clone(), &self.address_book).await
     }
 }

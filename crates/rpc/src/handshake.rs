@@ -3,9 +3,10 @@
 //! The dialer sends no frame before it has the acceptor's hello, so an abandoned dial never delivers one.
 //! A reply that opens no session is followed by the acceptor's node id.
 
+use crate::address_book::AddressHints;
 use crate::frame::{Checksum, HEADER_SIZE_BYTES, append_frame, parse_payload_size, take_frame};
 use crate::tls::TlsEndpoints;
-use coppicedb_protocol::{NodeId, PeerAddress, decode, encode, parse_shard_address};
+use coppicedb_protocol::{NodeId, PeerAddress, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{io, os::fd::AsFd, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,9 +19,6 @@ const MAGIC: &[u8; 7] = b"COPPICE";
 const WIRE_VERSION: u8 = 2;
 const MAX_HELLO_SIZE_BYTES: usize = 1024;
 
-/// Linux repeats a SYN every second at first and then backs off. A new dial after this long keeps the delay after a
-/// partition heals near one second.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A connection is closed when sent data stays unacknowledged for this long. An idle connection sends nothing.
 #[cfg(target_os = "linux")]
@@ -68,13 +66,16 @@ pub(crate) struct Hello {
     /// The address under which the sender knows the receiver.
     pub(crate) destination: PeerAddress,
     pub(crate) session_id: SessionId,
+    /// An optional suffix of the encoding. Releases without hints ignore it.
+    #[serde(skip)]
+    pub(crate) hints: AddressHints,
 }
 
 impl Hello {
     pub(crate) fn append_to(&self, buffer: &mut Vec<u8>) {
         buffer.extend_from_slice(MAGIC);
         buffer.push(WIRE_VERSION);
-        append_frame(&encode(self), Checksum::Xxh3, buffer);
+        append_frame(&encode(&(self, &self.hints)), Checksum::Xxh3, buffer);
     }
 
     /// Writes the hello, and then `node_id` in a frame of its own.
@@ -105,17 +106,25 @@ impl Hello {
         if *version != WIRE_VERSION {
             return Err(create_error(format!("peer has wire_version={version}, expected {WIRE_VERSION}")));
         }
-        read_handshake_frame(stream).await
+        let payload = read_payload(stream).await?;
+        decode(&payload).map(|(hello, hints)| Self { hints, ..hello }).or_else(|_| decode_payload(&payload))
     }
 }
 
 pub(crate) async fn read_handshake_frame<T: DeserializeOwned>(stream: &mut dyn Stream) -> io::Result<T> {
+    decode_payload(&read_payload(stream).await?)
+}
+
+async fn read_payload(stream: &mut dyn Stream) -> io::Result<Vec<u8>> {
     let mut header = [0; HEADER_SIZE_BYTES];
     stream.read_exact(&mut header).await?;
     let mut frame = header.to_vec();
     frame.resize(HEADER_SIZE_BYTES + parse_payload_size(&header, MAX_HELLO_SIZE_BYTES)?, 0);
     stream.read_exact(&mut frame[HEADER_SIZE_BYTES..]).await?;
-    let payload = take_frame(&mut frame.as_slice(), Checksum::Xxh3)?.unwrap_or_default();
+    Ok(take_frame(&mut frame.as_slice(), Checksum::Xxh3)?.unwrap_or_default().to_vec())
+}
+
+fn decode_payload<T: DeserializeOwned>(payload: &[u8]) -> io::Result<T> {
     decode(payload).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, format!("malformed hello: {error}")))
 }
 
@@ -128,10 +137,12 @@ fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)
 }
 
-/// Connects to `hello.destination` and exchanges hellos.
-pub(crate) async fn dial_peer(hello: Hello, tls: Option<TlsEndpoints>) -> io::Result<Handshake> {
-    let (process_address, _) = parse_shard_address(&hello.destination);
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(process_address)).await??;
+/// Sends `hello` on a dialed `socket`, and reads the reply.
+pub(crate) async fn exchange_hellos(
+    socket: TcpStream,
+    hello: &Hello,
+    tls: Option<&TlsEndpoints>,
+) -> io::Result<Handshake> {
     configure_socket(&socket)?;
     let ip_address = socket.peer_addr()?.ip();
     let handshake = async {
@@ -172,19 +183,42 @@ pub(crate) async fn accept_peer(socket: TcpStream, tls: Option<TlsEndpoints>) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::address_book::{AddressBook, create_system_resolver};
     use tokio::net::TcpListener;
+
+    async fn transfer_hello(bytes: &[u8]) -> io::Result<Hello> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        sender.write_all(bytes).await.unwrap();
+        Hello::read_from(&mut listener.accept().await.unwrap().0).await
+    }
+
+    #[tokio::test]
+    async fn test_largest_hello_is_read_with_and_without_hints() {
+        let ip = std::net::Ipv6Addr::from_bits(u128::MAX).into();
+        let address_book = AddressBook::new(create_system_resolver(), ip);
+        (100..200).for_each(|index| address_book.record_hints(&format!("{index}"), AddressHints::default(), ip));
+        let source: PeerAddress = format!("{}:65535/255", "a".repeat(254)).into();
+        let session_id = SessionId { incarnation: u64::MAX, sequence: u64::MAX };
+        let hello = Hello { destination: source.clone(), source, session_id, hints: address_book.get_own_hints() };
+        let mut with_hints = Vec::new();
+        hello.append_to(&mut with_hints);
+        let mut without_hints = with_hints[..=MAGIC.len()].to_vec();
+        append_frame(&encode(&hello), Checksum::Xxh3, &mut without_hints);
+        for bytes in [with_hints, without_hints] {
+            assert_eq!(transfer_hello(&bytes).await.unwrap().session_id, session_id);
+        }
+    }
 
     #[tokio::test]
     async fn test_hello_of_another_wire_version_is_refused() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let session_id = SessionId { incarnation: 1, sequence: 2 };
         for version in [WIRE_VERSION - 1, WIRE_VERSION, WIRE_VERSION + 1] {
             let mut buffer = Vec::new();
-            Hello { source: "a:1".into(), destination: "b:1".into(), session_id }.append_to(&mut buffer);
+            Hello { source: "a:1".into(), destination: "b:1".into(), session_id, hints: AddressHints::default() }
+                .append_to(&mut buffer);
             buffer[MAGIC.len()] = version;
-            let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            sender.write_all(&buffer).await.unwrap();
-            let result = Hello::read_from(&mut listener.accept().await.unwrap().0).await;
+            let result = transfer_hello(&buffer).await;
             let message = format!("peer has wire_version={version}, expected {WIRE_VERSION}");
             let expected = if version == WIRE_VERSION { Ok(session_id) } else { Err(message) };
             assert_eq!(result.map(|hello| hello.session_id).map_err(|error| error.to_string()), expected);

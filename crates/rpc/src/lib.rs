@@ -5,15 +5,18 @@
 //! gap, the sender gets [`Event::Disconnected`].
 
 mod acceptor;
+mod address_book;
 mod address_check;
 mod cluster_key;
 mod connection;
+mod dial;
 mod frame;
 mod handshake;
 mod tls;
 mod transport;
 
 pub use acceptor::PeerAcceptor;
+pub use address_book::Resolver;
 pub use address_check::AddressCheck;
 pub use cluster_key::{ClusterKey, ClusterKeyError, INIT_TOKEN_PREFIX, InitTokenDigest};
 pub use frame::MAX_FRAME_SIZE_BYTES;

@@ -7,9 +7,11 @@
 //! session. Frames therefore never overtake each other, and none is lost silently.
 
 use crate::AddressCheck;
+use crate::address_book::AddressBook;
 use crate::connection::Connection;
+use crate::dial::dial_peer;
 use crate::frame::{Checksum, MAX_FRAME_SIZE_BYTES, append_frame};
-use crate::handshake::{Handshake, Hello, SessionId, dial_peer};
+use crate::handshake::{Handshake, Hello, SessionId};
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::{NodeId, PeerAddress};
 use futures_util::task::AtomicWaker;
@@ -31,6 +33,8 @@ const DIAL_BURST_COUNT: u32 = 32;
 /// The delay before a dial doubles with each consecutive failure, between these bounds.
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_REDIAL_DELAY: Duration = Duration::from_millis(200);
+/// An alias that is in use is dialed again at this interval, because it can result from a stale DNS answer.
+const ALIAS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What [`Transport::poll_events`] reports.
 #[derive(Debug, PartialEq, Eq)]
@@ -90,6 +94,8 @@ struct Peer {
     failed_dial_count: u32,
     /// The peer that answered at this address, if it advertises another one.
     canonical_index: Option<usize>,
+    /// When a frame for this peer next starts a dial although it has a `canonical_index`.
+    alias_check_at: Instant,
     /// The peers whose `canonical_index` is this one.
     alias_indexes: Vec<usize>,
     needs_flush: bool,
@@ -102,6 +108,7 @@ pub struct Transport {
     address: PeerAddress,
     node_id: Option<NodeId>,
     tls: Option<TlsEndpoints>,
+    address_book: AddressBook,
     checksum: Checksum,
     incarnation: u64,
     peers: Vec<Peer>,
@@ -121,13 +128,14 @@ pub struct Transport {
 
 impl Transport {
     /// Creates the transport of the shard at `address`.
-    pub(crate) fn new(address: PeerAddress, tls: Option<TlsEndpoints>) -> Self {
+    pub(crate) fn new(address: PeerAddress, tls: Option<TlsEndpoints>, address_book: AddressBook) -> Self {
         let (handshake_sender, handshake_receiver) = mpsc::unbounded_channel();
         Self {
             address,
             node_id: None,
             checksum: if tls.is_some() { Checksum::Zero } else { Checksum::Xxh3 },
             tls,
+            address_book,
             incarnation: fastrand::u64(..),
             peers: Vec::new(),
             indexes: FxHashMap::default(),
@@ -149,7 +157,12 @@ impl Transport {
 
     /// Returns the check of this transport's address.
     pub fn create_address_check(&self) -> AddressCheck {
-        AddressCheck { address: self.address.clone(), incarnation: self.incarnation, tls: self.tls.clone() }
+        AddressCheck {
+            address: self.address.clone(),
+            incarnation: self.incarnation,
+            tls: self.tls.clone(),
+            address_book: self.address_book.clone_without_hints(),
+        }
     }
 
     /// Sets the answer to [`AddressCheck::fetch_node_id`].
@@ -177,7 +190,7 @@ impl Transport {
     /// Queues a frame until [`Self::flush_frames`], and dials the peer if there is no connection.
     pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
         let index = self.get_or_insert_peer(address);
-        let index = self.peers[index].canonical_index.unwrap_or(index);
+        let index = self.follow_alias(index);
         let checksum = self.checksum;
         let Some(output) = self.open_output(index) else { return };
         let queue_size_bytes = output.len();
@@ -212,6 +225,7 @@ impl Transport {
         while let Poll::Ready(Some(result)) = self.handshake_receiver.poll_recv(context) {
             self.report_disconnects(&mut handle_event);
             self.handle_handshake(result, &mut handle_event);
+            self.report_disconnects(&mut handle_event);
         }
         self.ready_peers.waker.register(context.waker());
         let mut indexes = mem::take(&mut self.ready_indexes);
@@ -249,11 +263,22 @@ impl Transport {
             pending_output: Vec::new(),
             failed_dial_count: 0,
             canonical_index: None,
+            alias_check_at: Instant::now(),
             alias_indexes: Vec::new(),
             needs_flush: false,
             is_disconnected: false,
         });
         index
+    }
+
+    /// Returns the peer that receives the frames for the peer `index`, and starts the check of an alias that is due.
+    fn follow_alias(&mut self, index: usize) -> usize {
+        let peer = &self.peers[index];
+        let Some(canonical_index) = peer.canonical_index else { return index };
+        if peer.dial.is_none() && Instant::now() >= peer.alias_check_at {
+            self.start_dial(index);
+        }
+        canonical_index
     }
 
     /// Returns the buffer to which frames for a peer are appended, and arranges for it to be written.
@@ -275,7 +300,12 @@ impl Transport {
 
     fn create_hello(&self, index: usize) -> Hello {
         let peer = &self.peers[index];
-        Hello { source: self.address.clone(), destination: peer.address.clone(), session_id: peer.local_session_id }
+        Hello {
+            source: self.address.clone(),
+            destination: peer.address.clone(),
+            session_id: peer.local_session_id,
+            hints: self.address_book.get_own_hints(),
+        }
     }
 
     fn start_dial(&mut self, index: usize) {
@@ -290,13 +320,14 @@ impl Transport {
         };
         let hello = self.create_hello(index);
         let tls = self.tls.clone();
+        let address_book = self.address_book.clone();
         let sender = self.handshake_sender.clone();
         let task = tokio::spawn(async move {
             if !delay.is_zero() {
                 sleep_until(now + delay).await;
             }
             let session_id = hello.session_id;
-            let result = dial_peer(hello, tls).await;
+            let result = dial_peer(hello, tls, &address_book).await;
             sender.send(HandshakeResult::Dialed { index, session_id, result }).ok();
         });
         self.peers[index].dial = Some(task.abort_handle());
@@ -333,7 +364,7 @@ impl Transport {
                 }
                 let mut output = Vec::new();
                 self.create_hello(index).append_to(&mut output);
-                self.add_connection(index, Connection::new(stream, output), hello.session_id);
+                self.add_connection(index, (stream, hello), output);
             }
             HandshakeResult::Dialed { index, session_id, result } => {
                 if self.peers[index].local_session_id == session_id {
@@ -347,11 +378,13 @@ impl Transport {
         let peer = &mut self.peers[index];
         peer.dial = None;
         match result {
+            // The peer has dialed meanwhile, so the DNS answer was stale.
+            Ok((_, hello)) if hello.source != peer.address && !peer.connections.is_empty() => {}
             Ok((_, hello)) if hello.source != peer.address => self.add_alias(index, &hello.source),
             Ok((_, hello)) if peer.remote_session_id.is_some_and(|current| current != hello.session_id) => {
                 self.end_session(index);
             }
-            Ok((stream, hello)) => self.add_connection(index, Connection::new(stream, Vec::new()), hello.session_id),
+            Ok(handshake) => self.add_connection(index, handshake, Vec::new()),
             Err(_) if !peer.connections.is_empty() => {}
             Err(error) => {
                 peer.failed_dial_count = peer.failed_dial_count.saturating_add(1);
@@ -364,26 +397,49 @@ impl Transport {
         }
     }
 
-    fn add_connection(&mut self, index: usize, mut connection: Connection, remote_session_id: SessionId) {
+    /// Adds the connection of a handshake. `output` precedes its frames.
+    fn add_connection(&mut self, index: usize, (mut stream, hello): Handshake, output: Vec<u8>) {
+        if let Ok(remote_address) = stream.get_socket_mut().peer_addr() {
+            self.address_book.record_hints(&hello.source, hello.hints, remote_address.ip());
+        }
+        // The frames so far went to another process.
+        if self.remove_alias(index) {
+            self.queue_disconnect(index);
+        }
+        let mut connection = Connection::new(stream, output);
         let peer = &mut self.peers[index];
         connection.output.extend_from_slice(&mem::take(&mut peer.pending_output));
         peer.connections.push(connection);
-        peer.remote_session_id = Some(remote_session_id);
-        peer.canonical_index = None;
+        peer.remote_session_id = Some(hello.session_id);
         peer.failed_dial_count = 0;
         peer.waker.wake_by_ref();
     }
 
-    /// Redirects a peer's frames to `canonical_address` until the session with that address ends.
+    /// Redirects a peer's frames to `canonical_address` until the session with that address ends, or the peer connects.
     fn add_alias(&mut self, index: usize, canonical_address: &PeerAddress) {
         let canonical_index = self.get_or_insert_peer(canonical_address);
-        let frames = mem::take(&mut self.peers[index].pending_output);
-        self.peers[index].canonical_index = Some(canonical_index);
-        self.peers[canonical_index].alias_indexes.push(index);
+        match self.peers[index].canonical_index {
+            Some(current_index) if current_index != canonical_index => return self.end_session(index),
+            Some(_) => {}
+            None => self.peers[canonical_index].alias_indexes.push(index),
+        }
+        let peer = &mut self.peers[index];
+        let frames = mem::take(&mut peer.pending_output);
+        peer.canonical_index = Some(canonical_index);
+        peer.alias_check_at = Instant::now() + ALIAS_CHECK_INTERVAL;
+        // Reused IP addresses can make a cycle of aliases, in which each dial starts the next.
+        peer.failed_dial_count = peer.failed_dial_count.saturating_add(1);
         if let Some(output) = self.open_output(canonical_index) {
             output.extend_from_slice(&frames);
         }
         self.peers[canonical_index].waker.wake_by_ref();
+    }
+
+    /// Returns whether the peer was an alias.
+    fn remove_alias(&mut self, index: usize) -> bool {
+        let Some(canonical_index) = self.peers[index].canonical_index.take() else { return false };
+        self.peers[canonical_index].alias_indexes.retain(|&alias_index| alias_index != index);
+        true
     }
 
     fn check_io_result(&mut self, index: usize, result: io::Result<()>) {
@@ -402,13 +458,17 @@ impl Transport {
         peer.pending_output = Vec::new();
         peer.local_session_id.sequence += 1;
         peer.remote_session_id = None;
-        peer.canonical_index = None;
-        if !mem::replace(&mut peer.is_disconnected, true) {
+        self.remove_alias(index);
+        self.queue_disconnect(index);
+        for alias_index in mem::take(&mut self.peers[index].alias_indexes) {
+            self.end_session(alias_index);
+        }
+    }
+
+    fn queue_disconnect(&mut self, index: usize) {
+        if !mem::replace(&mut self.peers[index].is_disconnected, true) {
             self.disconnected_indexes.push(index);
             self.ready_peers.waker.wake();
-        }
-        for alias_index in mem::take(&mut peer.alias_indexes) {
-            self.end_session(alias_index);
         }
     }
 

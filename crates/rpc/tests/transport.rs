@@ -2,7 +2,10 @@
 
 use coppicedb_protocol::PeerAddress;
 use coppicedb_rpc::{ClusterKey, Event, MAX_FRAME_SIZE_BYTES, PeerAcceptor, Transport};
-use std::{future::poll_fn, task::Poll, time::Duration};
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::{Arc, Mutex};
+use std::{future::poll_fn, io, task::Poll, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
@@ -21,7 +24,16 @@ struct Endpoint {
 async fn create_endpoint(listen_address: &str, key: Option<&ClusterKey>) -> Endpoint {
     let listener = TcpListener::bind(listen_address).await.unwrap();
     let address: PeerAddress = listener.local_addr().unwrap().to_string().into();
-    let (acceptor, mut transports) = PeerAcceptor::new(&address, key, 1);
+    let (acceptor, transports) = PeerAcceptor::new(&address, Ipv4Addr::LOCALHOST.into(), key, 1);
+    start_endpoint(address, listener, acceptor, transports)
+}
+
+fn start_endpoint(
+    address: PeerAddress,
+    listener: TcpListener,
+    acceptor: PeerAcceptor,
+    mut transports: Vec<Transport>,
+) -> Endpoint {
     let mut accept_task = JoinSet::new();
     accept_task.spawn(acceptor.accept_peers(listener).unwrap());
     Endpoint {
@@ -110,7 +122,7 @@ async fn test_restarted_peer_replaces_connection_that_never_closed() {
     let silent_endpoint = endpoints.pop().unwrap();
     let mut successor = create_endpoint("127.0.0.1:0", None).await;
     successor.address = silent_endpoint.address.clone();
-    successor.transport = PeerAcceptor::new(&successor.address, None, 1).1.remove(0);
+    successor.transport = PeerAcceptor::new(&successor.address, Ipv4Addr::LOCALHOST.into(), None, 1).1.remove(0);
     endpoints.push(successor);
 
     send_frame(&mut endpoints, 1, 0, b"after");
@@ -175,4 +187,130 @@ async fn test_peer_is_backlogged_until_it_has_read_its_frames() {
     assert_eq!(endpoints[0].transport.list_backlogged_peers(), [endpoints[1].address.clone()]);
     poll_until(&mut endpoints, |all| all[1].frames.len() == 2).await;
     assert_eq!(endpoints[0].transport.list_backlogged_peers(), []);
+}
+
+/// A mock resolver that maps host names to addresses in 127.0.0.0/8.
+#[derive(Clone)]
+struct NameServer {
+    /// By host name, the last bytes of its IP addresses.
+    records: Arc<Mutex<HashMap<String, Vec<u8>>>>,
+    delay: Duration,
+    /// Holds, on 127.0.0.1, the port of all the endpoints.
+    reservation: Arc<std::net::TcpListener>,
+}
+
+impl NameServer {
+    fn new(delay: Duration, records: &[(&str, u8)]) -> Self {
+        let reservation = std::net::TcpListener::bind("127.0.0.1:0").unwrap().into();
+        let server = Self { records: Arc::default(), delay, reservation };
+        records.iter().for_each(|&(name, host_number)| server.set_record(name, &[host_number]));
+        server
+    }
+
+    fn set_record(&self, name: &str, host_numbers: &[u8]) {
+        self.records.lock().unwrap().insert(self.format_address(name), host_numbers.into());
+    }
+
+    fn get_socket_address(&self, host_number: u8) -> SocketAddr {
+        ([127, 0, 9, host_number], self.reservation.local_addr().unwrap().port()).into()
+    }
+
+    fn format_address(&self, name: &str) -> String {
+        format!("{name}:{}", self.get_socket_address(0).port())
+    }
+
+    fn resolve_address(&self, address: &str) -> io::Result<Vec<SocketAddr>> {
+        std::thread::sleep(self.delay);
+        let host_numbers = self.records.lock().unwrap().get(address).cloned().ok_or(io::ErrorKind::NotFound)?;
+        Ok(host_numbers.into_iter().map(|host_number| self.get_socket_address(host_number)).collect())
+    }
+
+    async fn create_endpoint(&self, name: &str, host_number: u8) -> Endpoint {
+        let listener = TcpListener::bind(self.get_socket_address(host_number)).await.unwrap();
+        let (address, server) = (self.format_address(name), self.clone());
+        let resolver = Arc::new(move |address: &str| server.resolve_address(address));
+        let (acceptor, transports) =
+            PeerAcceptor::with_resolver(&address, listener.local_addr().unwrap().ip(), None, 1, resolver);
+        start_endpoint(address.into(), listener, acceptor, transports)
+    }
+}
+
+/// Asserts that one frame arrives without a disconnect.
+async fn assert_delivery(endpoints: &mut [Endpoint], source_index: usize, destination_index: usize) {
+    endpoints[source_index].disconnects.clear();
+    endpoints[destination_index].frames.clear();
+    send_frame(endpoints, source_index, destination_index, b"frame");
+    poll_until(endpoints, |all| all[destination_index].frames.len() + all[source_index].disconnects.len() > 0).await;
+    assert_eq!(endpoints[source_index].disconnects, []);
+}
+
+async fn poll_for(endpoints: &mut [Endpoint], duration: Duration) {
+    tokio::time::timeout(duration, poll_until(endpoints, |_| false)).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn test_lookup_may_exceed_the_connect_timeout() {
+    let server = NameServer::new(Duration::from_secs(6), &[]);
+    server.set_record("b", &[3, 2]);
+    assert_delivery(&mut [server.create_endpoint("a", 1).await, server.create_endpoint("b", 2).await], 0, 1).await;
+}
+
+#[tokio::test]
+async fn test_peers_with_stale_or_missing_records_connect_through_hints() {
+    // The record of `b` leads to no process, leads to `a`, or is missing.
+    for stale_host_numbers in [&[9][..], &[1], &[]] {
+        let server = NameServer::new(Duration::ZERO, &[("a", 1)]);
+        server.set_record("b", stale_host_numbers);
+        let mut endpoints = vec![server.create_endpoint("a", 1).await, server.create_endpoint("b", 2).await];
+        assert_delivery(&mut endpoints, 1, 0).await;
+        endpoints.push(server.create_endpoint("c", 3).await);
+        assert_delivery(&mut endpoints, 2, 0).await;
+        assert_delivery(&mut endpoints, 2, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn test_hint_that_leads_to_another_process_is_ignored() {
+    let server = NameServer::new(Duration::ZERO, &[("a", 1)]);
+    let mut endpoints = vec![server.create_endpoint("a", 1).await, server.create_endpoint("b", 2).await];
+    assert_delivery(&mut endpoints, 1, 0).await;
+    let stopped_address = endpoints.pop().unwrap().address;
+    poll_until(&mut endpoints, |all| all[0].disconnects.len() == 1).await;
+    endpoints.push(server.create_endpoint("c", 2).await);
+    endpoints[0].transport.send_frame(&stopped_address, b"lost");
+    poll_until(&mut endpoints, |all| all[0].disconnects.len() + all[1].frames.len() == 2).await;
+    assert_eq!(endpoints[1].frames, []);
+}
+
+async fn create_three_endpoints(server: &NameServer) -> [Endpoint; 3] {
+    [server.create_endpoint("a", 1).await, server.create_endpoint("b", 2).await, server.create_endpoint("c", 3).await]
+}
+
+#[tokio::test]
+async fn test_alias_from_a_reused_ip_address_ends_once_dns_is_correct() {
+    let server = NameServer::new(Duration::ZERO, &[("b", 3), ("c", 3)]);
+    let mut endpoints = create_three_endpoints(&server).await;
+    send_frame(&mut endpoints, 0, 1, b"misdirected");
+    poll_until(&mut endpoints, |all| !all[2].frames.is_empty()).await;
+    server.set_record("b", &[2]);
+    let started_at = std::time::Instant::now();
+    while endpoints[1].frames.is_empty() {
+        assert!(started_at.elapsed() < TIMEOUT, "the frames for b still go to c");
+        send_frame(&mut endpoints, 0, 1, b"frame");
+        poll_for(&mut endpoints, Duration::from_millis(50)).await;
+    }
+    assert_eq!(endpoints[0].disconnects, [endpoints[1].address.clone()]);
+}
+
+#[tokio::test]
+async fn test_late_stale_answer_does_not_redirect_a_connected_peer() {
+    let server = NameServer::new(Duration::ZERO, &[("a", 1), ("b", 3), ("c", 3)]);
+    let mut endpoints = create_three_endpoints(&server).await;
+    // The dial to `b` reaches `c`, which answers only once it is polled.
+    send_frame(&mut endpoints, 0, 1, b"first");
+    poll_for(&mut endpoints[..2], Duration::from_millis(200)).await;
+    assert_delivery(&mut endpoints[..2], 1, 0).await;
+    poll_for(&mut endpoints, Duration::from_millis(200)).await;
+    assert_delivery(&mut endpoints, 0, 1).await;
+    assert_eq!(endpoints[2].frames, []);
 }

@@ -123,7 +123,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     shared.init_token_digest = cluster_key.as_ref().and_then(ClusterKey::get_init_token_digest);
     shared.api_certificate = certificate;
     let shared = Arc::new(shared);
-    let (peer_acceptor, transports) = PeerAcceptor::new(&addresses.advertise, cluster_key.as_ref(), shard_count);
+    let (peer_acceptor, transports) =
+        PeerAcceptor::new(&addresses.advertise, addresses.peer_listen.ip(), cluster_key.as_ref(), shard_count);
     let address_check = transports[0].create_address_check();
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let mut threads = Vec::new();
