@@ -3,7 +3,9 @@
 use crate::bank::Bank;
 use crate::client::Client;
 use crate::harness::{Cluster, assert_private_entries, wait_until};
-use crate::live_copies::{damage_copies, list_copies, list_log_ends, list_settled_tables};
+use crate::live_copies::{
+    damage_copies, damage_other_checkpointed_document, list_copies, list_log_ends, list_settled_tables,
+};
 use coppicedb_storage::BLOCK_BYTES;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -189,21 +191,42 @@ fn test_flipped_bits_in_migrated_leaves_of_an_idle_cluster_cost_less_than_5_mega
     assert_repair_of_live_copies(&cluster, 5e6);
 }
 
-#[test]
-fn test_scrubber_repairs_flipped_bits_of_two_nodes_that_nobody_reads() {
+/// Damages another live document on each of two nodes, waits for both repairs without a read, and checks the data of
+/// those two nodes. Returns false if a leaf moved before both were repaired, which can make a damaged copy obsolete.
+fn check_repair_of_unread_documents() -> bool {
     let mut cluster = Cluster::start_default();
     put_documents(cluster.create_client());
-    for index in 0..2 {
-        cluster.stop_node(index, Signal::KILL);
-        damage_document(&cluster.nodes[index].data_dir, ".sst", index);
+    spread_documents(&cluster);
+    // The copies that the migrations wrote can all still be in the log, until further writes cause a checkpoint.
+    let mut client = cluster.create_client();
+    (0..ITEM_COUNT).for_each(|id| put_document(&mut client, id));
+    cluster.assert_replicas_equal();
+    let leaves = list_leaves(&cluster);
+    (0..2).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    let mut damaged_id = None;
+    for (index, node) in cluster.nodes[..2].iter().enumerate() {
+        let intact_directory = cluster.sandbox.get_path(&format!("intact-{index}"));
+        damaged_id = Some(damage_other_checkpointed_document(&node.data_dir, &intact_directory, damaged_id));
     }
     (0..2).for_each(|index| cluster.restart_node(index));
+    let mut is_repaired = false;
     wait_until("both nodes are repaired", || {
-        (0..2).all(|index| cluster.fetch_metric(index, "coppice_repairs_total") > 0.0)
+        is_repaired = (0..2).all(|index| cluster.fetch_metric(index, "coppice_repairs_total") > 0.0);
+        is_repaired || list_leaves(&cluster).iter().any(|leaf| !leaves.contains(leaf))
     });
+    if !is_repaired {
+        eprintln!("a leaf moved before both repairs: leaves={leaves:?}");
+        cluster.assert_replicas_equal();
+    }
     cluster.stop_node(2, Signal::KILL);
     assert_documents(cluster.create_client());
     assert_eq!(count_quarantines(&cluster), 0);
+    is_repaired
+}
+
+#[test]
+fn test_scrubber_repairs_flipped_bits_of_two_nodes_that_nobody_reads() {
+    assert!((0..10).any(|_| check_repair_of_unread_documents()), "a leaf moved before the repairs in each cluster");
 }
 
 #[test]

@@ -111,15 +111,25 @@ pub fn list_log_ends(data_directory: &Path) -> BTreeMap<GroupId, (Term, LogIndex
 /// Copies the stopped node in `data_directory` to `intact_directory`. Then damages each copy of a document that only
 /// its table files have, so that one of them is live wherever its leaf is.
 pub fn damage_checkpointed_document(data_directory: &Path, intact_directory: &Path) {
+    damage_other_checkpointed_document(data_directory, intact_directory, None);
+}
+
+/// Like [`damage_checkpointed_document`], for a document other than `excluded_id`. Returns its id.
+pub fn damage_other_checkpointed_document(
+    data_directory: &Path,
+    intact_directory: &Path,
+    excluded_id: Option<usize>,
+) -> usize {
     // The documents that the node would take from its log or its state.
     let list_logged_documents = |Opened { recovery, .. }| {
         let records = recovery.records.iter().chain(&recovery.checkpoint_state);
         Vec::from_iter(records.flat_map(|record| find_texts(record)).map(|(_, id)| id))
     };
     let logged_ids = read_shards(data_directory, intact_directory, list_logged_documents);
-    let mut excluded_ids = BTreeSet::from_iter(logged_ids.into_iter().flatten());
+    let mut excluded_ids = BTreeSet::from_iter(logged_ids.into_iter().flatten().chain(excluded_id));
     let copies = list_copies(data_directory);
     excluded_ids.extend(copies.iter().filter(|copy| !copy.is_between_documents).map(|copy| copy.id));
     let id = copies.iter().map(|copy| copy.id).find(|id| !excluded_ids.contains(id)).unwrap();
     assert!(damage_copies(&copies, id));
+    id
 }
