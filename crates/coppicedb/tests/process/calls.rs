@@ -9,7 +9,21 @@ use std::{thread, time::Duration};
 const CALL_ID: u128 = 7;
 
 #[test]
-fn test_resent_request_never_applies_twice() {
+fn test_resent_request_never_applies_twice_for_boto3() {
+    assert_resent_requests_apply_once("Boto3/1.45.13", 200);
+}
+
+#[test]
+fn test_resent_request_never_applies_twice_for_the_cpp_sdk() {
+    assert_resent_requests_apply_once("aws-sdk-cpp/1.11.500", 500);
+}
+
+#[test]
+fn test_resent_request_never_applies_twice_for_an_unknown_client() {
+    assert_resent_requests_apply_once("other", 500);
+}
+
+fn assert_resent_requests_apply_once(user_agent: &'static str, expected_status: u16) {
     let cluster = Cluster::start_default();
     let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
     client.create_table("items");
@@ -26,36 +40,26 @@ fn test_resent_request_never_applies_twice() {
     ];
     let mut deletion = key;
     deletion["ReturnValues"] = json!("ALL_OLD");
-    for (user_agent, expected_status) in [("Boto3/1.45.13", 200), ("aws-sdk-cpp/1.11.500", 500), ("other", 500)] {
-        client.user_agent = user_agent;
-        for (has_retry, (operation, body)) in
-            [false, true].into_iter().flat_map(|flag| calls.iter().map(move |call| (flag, call)))
-        {
-            let context = format!("user_agent={user_agent}, operation={operation}, has_retry={has_retry}");
-            let call_id = fastrand::u128(..);
-            let result = client.send_tries(operation, body, call_id, 1).unwrap();
-            assert_ne!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} was lost");
-            if has_retry {
-                let retry_number = client.retried_errors.len() as u32 + 2;
-                assert_eq!(
-                    client.send_tries(operation, body, call_id, retry_number).as_ref(),
-                    Ok(&result),
-                    "{context}"
-                );
-                assert_eq!(
-                    client.call_operation("DeleteItem", &deletion),
-                    Ok(json!({})),
-                    "the retry of {context} applied"
-                );
-            }
-            // Copies of every try that was sent above, and then a higher number.
-            for try_number in 1..=client.retried_errors.len() as u32 + 3 {
-                let (status, response) = client.send_try(operation, body, call_id, try_number).unwrap();
-                assert_eq!(status, expected_status, "{context}, try_number={try_number}, response={response}");
-                assert!(status != 200 || response == result, "{context}, response={response}");
-            }
-            assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} ran again");
+    client.user_agent = user_agent;
+    for (has_retry, (operation, body)) in
+        [false, true].into_iter().flat_map(|flag| calls.iter().map(move |call| (flag, call)))
+    {
+        let context = format!("user_agent={user_agent}, operation={operation}, has_retry={has_retry}");
+        let call_id = fastrand::u128(..);
+        let result = client.send_tries(operation, body, call_id, 1).unwrap();
+        assert_ne!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} was lost");
+        if has_retry {
+            let retry_number = client.retried_errors.len() as u32 + 2;
+            assert_eq!(client.send_tries(operation, body, call_id, retry_number).as_ref(), Ok(&result), "{context}");
+            assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "the retry of {context} applied");
         }
+        // Copies of every try that was sent above, and then a higher number.
+        for try_number in 1..=client.retried_errors.len() as u32 + 3 {
+            let (status, response) = client.send_try(operation, body, call_id, try_number).unwrap();
+            assert_eq!(status, expected_status, "{context}, try_number={try_number}, response={response}");
+            assert!(status != 200 || response == result, "{context}, response={response}");
+        }
+        assert_eq!(client.call_operation("DeleteItem", &deletion), Ok(json!({})), "{context} ran again");
     }
 }
 
