@@ -12,7 +12,7 @@ real-time stage for every ten cores, and at most ten tests at once in each, wher
 | `make -j -k -O` | It has one limit for all jobs. It cannot bound the real-time stages while the compilers and the simulator use the idle cores, and times and a summary would need a wrapper anyway. |
 | One nextest run | The simulator would run at the priority of the process tests. Three profiles partition the tests instead: 149 + 87 + 1,159 of 1,395. |
 | Every suite on the optimized binary | All would start after `make dist` and compete in the last minutes. The plain release build is also what `make demo` runs, so it needs tests too. |
-| Thin LTO for the instrumented build | Not tried. The profile must match the final build's symbols, and the script silences mismatch warnings. |
+| Thin LTO for the instrumented build | Adopted for the final crate, through `cargo rustc`, which keeps the symbol names. On a loaded machine, fat LTO took over 520 CPU-seconds on one thread, and thin LTO 720 that can run in parallel. Both binaries had the same 43,796 profile records, by name, hash and counter count. |
 | The cached archive for the release build of `make test` | Cargo would see a changed `ROCKSDB_LIB_DIR`, so the next `make demo` would compile RocksDB again. Only CI builds the release binary with the cache. |
 | Clippy in the tests' target directory | Cargo's lock would serialize them, and nextest takes that lock too. |
 
