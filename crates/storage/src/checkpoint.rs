@@ -6,9 +6,8 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log::{LogPosition, SegmentPool};
-use crate::spill::{SpillTask, run_spill_tasks};
 use crate::storage::EventKind;
-use crate::{Engine, LogSequence, OpenError, SpillDirectory, StorageEvent, WriteBuffer};
+use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
 
 /// Version of everything in a data directory, including the records that higher layers store; see `docs/internals/formats.md`.
 const FORMAT_VERSION: u32 = 9;
@@ -95,7 +94,6 @@ pub(crate) enum CheckpointTask {
     Release(WriteBuffer),
     MaintainSegments,
     RemoveReplacedStore,
-    Spill(Vec<SpillTask>),
 }
 
 /// Executes [`CheckpointJob`]s. Clones can run them side by side.
@@ -103,7 +101,6 @@ pub(crate) enum CheckpointTask {
 pub struct CheckpointWorker {
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) pool: Arc<SegmentPool>,
-    pub(crate) spill_directory: Arc<dyn SpillDirectory>,
 }
 
 impl CheckpointWorker {
@@ -123,10 +120,6 @@ impl CheckpointWorker {
                     tracing::warn!("cannot remove the damaged store: {error}");
                 }
                 EventKind::MaintenanceFinished(Ok(()))
-            }
-            CheckpointTask::Spill(tasks) => {
-                run_spill_tasks(&*self.spill_directory, tasks);
-                EventKind::SpillTasksFinished
             }
             CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),
         })

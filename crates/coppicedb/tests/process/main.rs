@@ -4,7 +4,6 @@ mod backup;
 mod bank;
 mod calls;
 mod canceled_tokens;
-mod catch_up;
 mod client;
 mod commands;
 mod connections;

@@ -7,5 +7,4 @@ mod random_faults;
 mod rejoin;
 mod repair;
 mod replication;
-mod spilled_entries;
 mod stalled_store;
