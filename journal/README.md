@@ -239,6 +239,23 @@ the commit at which it was written, and a later one on the same subject can repl
 - [520](decisions/520-review-of-structure-and-style.md) Review of the code's structure and style
 - [660](decisions/660-second-review.md) Second review: dependencies, the whole change and the caveats
 
+## Histories, safe defaults, repair and feeds
+
+- [685](decisions/685-changes-and-costs-up-to-7d50ad21.md) Every change and its cost, up to commit 7d50ad21
+- [710](decisions/710-bound-address.md) A data directory is bound to its advertised address
+- [711](decisions/711-one-init-for-each-key.md) A cluster key founds one cluster
+- [712](decisions/712-tls-by-default.md) The API uses TLS by default beyond loopback
+- [720](decisions/720-proven-bounds-for-restore-points.md) Proven bounds for restore points
+- [730](decisions/730-dating-a-request-by-polls.md) A request is dated by the last poll that found its connection empty
+- [731](decisions/731-synchronized-clocks.md) Time to live counts only synchronized clocks
+- [732](decisions/732-limits-of-calls-and-tokens.md) The limits of calls and tokens
+- [740](decisions/740-log-position-file.md) A sole voter proves each sync in a second file
+- [741](decisions/741-catch-up-from-disk.md) A lagging replica catches up from entries on disk
+- [760](decisions/760-repair-does-no-harm.md) When a repair starts, where it may copy to, and when it is canceled
+- [761](decisions/761-failures-in-the-map.md) Gateways learn of a failure from the map
+- [770](decisions/770-concurrent-ci-stages.md) Concurrent CI stages
+- [771](decisions/771-live-copies-in-the-scrubber-test.md) The scrubber test damages live copies
+
 ## Bugs
 
 Each has its finder, its cause, its fix or the reason for none, and its test. The [README](../docs/reference/known-issues.md) lists those that are open.
@@ -520,3 +537,10 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [304](bugs/7304-refused-job-leaves-its-lease.md) A refused job left its lease
 - [305](bugs/7305-all-gossip-sources-down.md) A restarted shard learned no routes if its three sources were down
 - [306](bugs/7306-inspection-creates-a-purged-root.md) An inspection created the root of a deleted table again
+- [401](bugs/7401-migration-extends-a-token.md) a migration of the ledger extended a token's life
+- [402](bugs/7402-canceled-token-commits.md) a transaction committed after a cancellation with its token
+- [403](bugs/7403-outage-shortens-a-query.md) an outage shortened the page of a small Query
+- [404](bugs/7404-silent-name-server.md) a silent name server prevented every reconnection
+- [405](bugs/7405-stale-dns-in-a-rolling-restart.md) a rolling restart behind a DNS cache stopped writes
+- [406](bugs/7406-alias-from-a-reused-ip-address.md) a reused IP address left two nodes on a relay
+- [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
