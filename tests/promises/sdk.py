@@ -132,6 +132,7 @@ class Sdk:
     def __init__(
         self, endpoints: Endpoints, signer: Signer, clock: VectorClock, seed: str, save_call: Callable[[Call], None]
     ) -> None:
+        self.header_weights = dict(HEADER_FORMAT_WEIGHTS)
         self.endpoints = endpoints
         self.signer = signer
         self.clock = clock
@@ -158,7 +159,7 @@ class Sdk:
 
     def send_with_retries(self, call: Call, request: Json, max_attempts: int, abandons_first: bool) -> None:
         invocation_id = str(uuid.uuid4())
-        header_format = self.rng.choices(list(HEADER_FORMAT_WEIGHTS), list(HEADER_FORMAT_WEIGHTS.values()))[0]
+        header_format = self.rng.choices(list(self.header_weights), list(self.header_weights.values()))[0]
         if call.copy_index is not None:
             invocation_id, header_format = self.repeated_invocation_id, "standard"
         is_resent = abandons_first and max_attempts > 1 and self.rng.random() < 0.5
