@@ -255,6 +255,10 @@ the commit at which it was written, and a later one on the same subject can repl
 - [761](decisions/761-failures-in-the-map.md) Gateways learn of a failure from the map
 - [770](decisions/770-concurrent-ci-stages.md) Concurrent CI stages
 - [771](decisions/771-live-copies-in-the-scrubber-test.md) The scrubber test damages live copies
+- [700](decisions/700-known-nodes.md) Nodes of different histories exchange no data
+- [780](decisions/780-independent-test-of-histories.md) An independent test of the known-nodes rules
+- [781](decisions/781-restore-bounds-not-independently-tested.md) The restore bounds have no independent test yet
+- [782](decisions/782-review-of-changed-tests.md) Review of the tests that changed after 7d50ad21
 
 ## Bugs
 
@@ -544,3 +548,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [405](bugs/7405-stale-dns-in-a-rolling-restart.md) a rolling restart behind a DNS cache stopped writes
 - [406](bugs/7406-alias-from-a-reused-ip-address.md) a reused IP address left two nodes on a relay
 - [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
+- [460](bugs/7460-promoted-gateway-outlived-a-rollback.md) a gateway that had become a data node outlived a rollback
