@@ -549,3 +549,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [406](bugs/7406-alias-from-a-reused-ip-address.md) a reused IP address left two nodes on a relay
 - [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
 - [460](bugs/7460-promoted-gateway-outlived-a-rollback.md) a gateway that had become a data node outlived a rollback
+- [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback

@@ -228,6 +228,11 @@ impl ClusterMap {
         self.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Removed)
     }
 
+    /// Returns whether the map has `node_id` as a node that is not gateway-only, removed or not.
+    pub fn has_data_node(&self, node_id: NodeId) -> bool {
+        self.nodes.get(&node_id).is_some_and(|node| !node.is_gateway_only)
+    }
+
     /// Returns all nodes in the cyclic order of their ids, starting at `first_id`.
     pub fn iterate_nodes_from(&self, first_id: NodeId) -> impl Iterator<Item = &NodeRecord> + Clone {
         self.nodes.range(first_id..).chain(self.nodes.range(..first_id)).map(|(_, node)| node)

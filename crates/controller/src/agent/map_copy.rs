@@ -217,7 +217,7 @@ impl Agent {
                 return self.mark_as_old_copy();
             }
             // The node can have got its first replica since it asked.
-            let has_foreign_replicas = self.has_replicas && !other_map.nodes.contains_key(&self.config.node.id);
+            let has_foreign_replicas = self.has_replicas && !other_map.has_data_node(self.config.node.id);
             if has_foreign_replicas || self.get_map().supersedes_map(&other_map) {
                 return;
             }

@@ -1,7 +1,7 @@
 //! Decides which nodes get the controller's map.
 //!
-//! Invariant: a node that can have replicas enters the map, or gets an update, only if the map has it already or descends
-//! from that node's own. Otherwise the logs of an abandoned history could win an election.
+//! Invariant: a node that can have replicas enters the map, or gets an update, only if the map has it as a data node
+//! or descends from that node's own. Otherwise the logs of an abandoned history could win an election.
 
 use super::Controller;
 use crate::messages::NodeHistory;
@@ -30,7 +30,7 @@ impl Controller {
         if map.is_superseded_by(position, &history.controller_members) {
             return false;
         }
-        if !history.can_have_replicas || map.nodes.contains_key(&node_id) || map.descends_from(position) {
+        if !history.can_have_replicas || map.has_data_node(node_id) || map.descends_from(position) {
             self.refused_nodes.0.remove(&history.peer_address);
             return true;
         }
