@@ -5,7 +5,6 @@
 
 mod call_records;
 mod catalog;
-mod feeds;
 mod membership;
 mod publication;
 mod refused_writes;

@@ -20,7 +20,6 @@ mod balancer;
 mod console;
 mod core_loop;
 mod data_directory;
-mod feeds;
 mod job_queue;
 mod keys;
 mod mailbox;
