@@ -1,0 +1,13 @@
+//! The checkpointed key-value data of one shard, as immutable sorted table files and a manifest that lists them.
+//!
+//! The crate has no thread, no clock and no system call. It reaches the disk through a [`Directory`], and its
+//! background work advances in bounded steps when the owner calls it, so the simulator runs the same code as a server.
+
+#![forbid(unsafe_code)]
+
+pub mod directory;
+mod error;
+pub mod memory;
+
+pub use directory::Directory;
+pub use error::StoreError;
