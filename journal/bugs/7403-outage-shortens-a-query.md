@@ -14,6 +14,8 @@
 A Query can end early only after its answered requests have taken 1 s. Each counts with the leader's time, which includes waits for locks and excludes the wait for a quorum, plus at most 200 ms for the network.
 Any other Query runs until its deadline, and is complete or gets `ThrottlingException`. A Scan is unchanged.
 
-**What remains.** A Query that waits a second for locks can still end early, also if an outage is what holds those locks.
+**Locks that an outage holds.** That first fix counted every wait for a lock, so a transaction whose coordinator had failed still shortened a page. A request now counts for nothing
+if it waited for an intent older than 1 s, which is the age at which `status` calls a transaction in doubt. A cap on each wait was the first idea, but two transactions that are recovered
+in turn would have added up to the second. The cost is that a Query over transactions which all take more than 1 s gets a retryable error, and no short page.
 
-**Tests.** `test_query_returns_all_items_or_a_retryable_error_while_a_quorum_is_paused`, and the last three of `router/tests/scripted/pages.rs`.
+**Tests.** `test_query_returns_all_items_or_a_retryable_error_while_a_quorum_is_paused`, `test_scan_reports_no_execution_duration_after_a_wait_for_a_transaction_in_doubt`, and the last three of `router/tests/scripted/pages.rs`.

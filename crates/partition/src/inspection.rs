@@ -1,7 +1,7 @@
 //! Reports on a data group, for the controller and for operators.
 
 use crate::group::Group;
-use crate::intents::Intents;
+use crate::intents::{IN_DOUBT_AGE, Intents};
 use crate::layout::RecordKind;
 use crate::migration::Migrations;
 use crate::tree::{LeafRecord, Tree};
@@ -11,9 +11,7 @@ use coppicedb_protocol::{
     PartitionView, get_encoded_bytes,
 };
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
 const MAX_HOT_KEY_COUNT: usize = 40;
 const MAX_HOT_LEAF_COUNT: usize = 32;
 /// About 300,000 leaves with short keys.

@@ -287,8 +287,9 @@ pub enum GroupResponse {
         items: Vec<Item>,
         is_limit_reached: bool,
         remainder: Option<KeyRange>,
-        /// How long the leader read, or waited for locks. It excludes the wait for a quorum.
-        execution_duration: Duration,
+        /// How long the leader read, or waited for locks. It excludes the wait for a quorum, and is `None` after a wait
+        /// for a transaction in doubt.
+        execution_duration: Option<Duration>,
     },
     Write(WriteResult),
     /// Answers a plain write in place of `Write`. See [`crate::TryStatus::Ambiguous`].

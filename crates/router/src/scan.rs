@@ -4,7 +4,8 @@
 //! and one that has none searches many ranges at once.
 //!
 //! Applications often read only the first page of a small Query. So a Query ends early only if it is slow by itself, as
-//! over contended items, where a retry would be as slow. Time that it loses to an unavailable group does not count.
+//! over contended items, where a retry would be as slow. Time that it loses to an unavailable group, or to a
+//! transaction in doubt, does not count.
 
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_model::{Direction, Item, KeyRange};
@@ -61,7 +62,7 @@ impl Scan {
 
     pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
         let duration = step.now - std::mem::replace(&mut self.progress_at, step.now);
-        if let Ok(GroupResponse::Page { execution_duration, .. }) = result {
+        if let Ok(GroupResponse::Page { execution_duration: Some(execution_duration), .. }) = result {
             self.required_work =
                 self.required_work.saturating_sub(duration.min(execution_duration.saturating_add(MAX_ROUND_TRIP)));
         }

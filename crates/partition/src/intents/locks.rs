@@ -215,6 +215,10 @@ impl ItemLocks {
         }
     }
 
+    pub(super) fn iterate_holder_attempts(&self, key: &Key) -> impl Iterator<Item = AttemptId> {
+        self.locks.get(key).into_iter().flat_map(|lock| &lock.holders).map(|holder| holder.attempt)
+    }
+
     pub(super) fn shrink_capacity(&mut self) {
         self.locks.shrink_to(2 * self.locks.len() + MIN_LOCK_CAPACITY);
     }

@@ -28,6 +28,8 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 use unlocks::UnlockIndexes;
 
+/// An older intent is in doubt: a failure, and not contention, delays its transaction.
+pub(crate) const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
 /// Old intents are saved again once the log has this many more bundles than intents.
 const MAX_EXCESS_BUNDLE_COUNT: usize = 32;
 
@@ -408,6 +410,14 @@ impl Intents {
     pub(crate) fn iterate_ages(&self, now: MonotonicTime) -> impl Iterator<Item = (AttemptId, Duration)> {
         let unresolved = self.iter().filter(|intent| !intent.record.is_marker());
         unresolved.map(move |intent| (intent.record.attempt, self.clock.measure_age(intent.prepared_at, now)))
+    }
+
+    /// Returns when the oldest intent that holds the lock of `key` is in doubt, unless it ends before.
+    pub(crate) fn compute_in_doubt_time(&self, key: &Key, now: MonotonicTime) -> MonotonicTime {
+        let intents =
+            self.locks.iterate_holder_attempts(key).filter_map(|attempt| self.table.0.get(&attempt)).flatten();
+        let max_age = intents.map(|intent| self.clock.measure_age(intent.prepared_at, now)).max();
+        now + IN_DOUBT_AGE.saturating_sub(max_age.unwrap_or_default())
     }
 
     pub(crate) fn has_intent_on_dropped_table(&self, map: &ClusterMap) -> bool {

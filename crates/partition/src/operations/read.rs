@@ -30,11 +30,21 @@ pub(super) struct ScanProgress {
     items: Vec<Item>,
     /// The highest uncommitted entry on which the items depend.
     read_dependency: LogIndex,
+    /// When the lock that blocked the previous try is in doubt.
+    lock_in_doubt_at: Option<MonotonicTime>,
+    has_waited_for_failure: bool,
 }
 
 impl ScanProgress {
     pub(super) fn new(now: MonotonicTime, arrival_ordinal: u64) -> Self {
-        Self { arrival_ordinal, timeout_at: now + SCAN_TIMEOUT, items: Vec::new(), read_dependency: 0 }
+        Self {
+            arrival_ordinal,
+            timeout_at: now + SCAN_TIMEOUT,
+            items: Vec::new(),
+            read_dependency: 0,
+            lock_in_doubt_at: None,
+            has_waited_for_failure: false,
+        }
     }
 
     /// Returns when the scan stops waiting. One without items has nothing to return, and waits until its deadline.
@@ -140,7 +150,8 @@ impl<'a> Reader<'a> {
         request: &mut ScanRequest,
         progress: &mut ScanProgress,
     ) -> TryResult {
-        let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency } = *progress;
+        progress.has_waited_for_failure |= progress.lock_in_doubt_at.take().is_some_and(|time| context.now >= time);
+        let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency, .. } = *progress;
         let mut is_limit_reached = false;
         if !request.range.is_empty() {
             let mut readable = self.group.find_owned_range(context, request)?;
@@ -193,14 +204,17 @@ impl<'a> Reader<'a> {
             } else if work_limit_key.is_some() {
                 Some(BlockReason::WorkLimit)
             } else {
-                locked_key.filter(|_| !is_limit_reached).map(|key| BlockReason::Items([key].into()))
+                locked_key.filter(|_| !is_limit_reached).map(|key| {
+                    progress.lock_in_doubt_at = Some(self.group.intents.compute_in_doubt_time(&key, context.now));
+                    BlockReason::Items([key].into())
+                })
             };
             if let Some(block_reason) = block_reason.filter(|_| items.is_empty() || context.now < timeout_at) {
                 return Err(block_reason);
             }
         }
         let remainder = (!is_limit_reached && !request.range.is_empty()).then(|| request.range.clone());
-        let execution_duration = context.now + SCAN_TIMEOUT - timeout_at;
+        let execution_duration = (!progress.has_waited_for_failure).then(|| context.now + SCAN_TIMEOUT - timeout_at);
         let page =
             GroupResponse::Page { items: std::mem::take(items), is_limit_reached, remainder, execution_duration };
         Ok((page, Barrier::confirm_after(self.group.ownership_index.max(*read_dependency))))

@@ -3,6 +3,7 @@
 use crate::harness::{Cluster, ROOT, TABLE, create_add, create_item, create_key, create_put};
 use coppicedb_model::{Direction, Item, Key};
 use coppicedb_protocol::{AttemptId, GroupRequest, GroupResponse, ItemWrite, RequestId, ScanRequest, Vote};
+use std::time::Duration;
 
 fn submit_scan(cluster: &mut Cluster, direction: Direction) -> RequestId {
     let request = ScanRequest { range: TABLE.get_range(), direction, max_item_count: 10, max_size_bytes: 1 << 20 };
@@ -99,18 +100,33 @@ fn test_scan_that_waits_returns_the_items_before_the_locked_one() {
         cluster.prepare_write(create_add(&second, 1));
         let scan = submit_scan(&mut cluster, direction);
         assert_eq!(cluster.take_reply(scan), None);
-        cluster.advance_time(std::time::Duration::from_millis(300));
+        cluster.advance_time(Duration::from_millis(300));
         let reply = cluster.take_reply(scan);
         let Some(Ok(GroupResponse::Page {
             items,
             is_limit_reached: false,
             remainder: Some(range),
-            execution_duration,
+            execution_duration: Some(execution_duration),
         })) = reply
         else {
             panic!("reply={reply:?}")
         };
         assert!((250..=300).contains(&execution_duration.as_millis()), "execution_duration={execution_duration:?}");
         assert_eq!((items, range.contains(&first), range.contains(&second)), (vec![create_item(0)], false, true));
+    }
+}
+
+#[test]
+fn test_scan_reports_no_execution_duration_after_a_wait_for_a_transaction_in_doubt() {
+    for (age_at_arrival_ms, wait_ms, expected_ms) in [(0, 600, Some(600)), (0, 3_000, None), (3_000, 100, None)] {
+        let (mut cluster, [first, _]) = create_accounts(Direction::Forward);
+        let attempt = cluster.prepare_write(create_put(&first, 1));
+        cluster.advance_time(Duration::from_millis(age_at_arrival_ms));
+        let scan = submit_scan(&mut cluster, Direction::Forward);
+        cluster.advance_time(Duration::from_millis(wait_ms));
+        cluster.commit_key(attempt, &first);
+        let reply = cluster.take_reply(scan);
+        let Some(Ok(GroupResponse::Page { execution_duration, .. })) = reply else { panic!("reply={reply:?}") };
+        assert_eq!(execution_duration, expected_ms.map(Duration::from_millis), "wait_ms={wait_ms}");
     }
 }

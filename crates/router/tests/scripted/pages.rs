@@ -48,7 +48,12 @@ fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
             let remainder = (!is_limit_reached && !rest.is_empty()).then_some(rest);
             fixture.deliver_reply(
                 &sent,
-                Ok(GroupResponse::Page { items, is_limit_reached, remainder, execution_duration: Duration::ZERO }),
+                Ok(GroupResponse::Page {
+                    items,
+                    is_limit_reached,
+                    remainder,
+                    execution_duration: Some(Duration::ZERO),
+                }),
             );
         }
         match fixture.take_response() {
@@ -76,7 +81,7 @@ fn test_slow_page_ends_with_the_items_so_far() {
     assert_eq!(page, Page { items: (0..60).map(create_item).collect(), is_limit_reached: true });
 }
 
-fn create_first_page(execution_duration: Duration) -> GroupResponse {
+fn create_first_page(execution_duration: Option<Duration>) -> GroupResponse {
     GroupResponse::Page {
         items: vec![create_item(0)],
         is_limit_reached: false,
@@ -89,7 +94,7 @@ fn create_first_page(execution_duration: Duration) -> GroupResponse {
 fn test_page_ends_before_an_unavailable_range() {
     let mut fixture = start_scan(Direction::Forward);
     let items = vec![create_item(0)];
-    let page = create_first_page(Duration::ZERO);
+    let page = create_first_page(Some(Duration::ZERO));
     fixture.answer_request(1, Ok(page));
     let (result, elapsed) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
     assert_eq!(result, Ok(ClientResponse::Page(Page { items, is_limit_reached: true })));
@@ -99,7 +104,7 @@ fn test_page_ends_before_an_unavailable_range() {
 #[test]
 fn test_query_fails_at_an_unavailable_range() {
     let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
-    fixture.answer_request(1, Ok(create_first_page(Duration::ZERO)));
+    fixture.answer_request(1, Ok(create_first_page(Some(Duration::ZERO))));
     let (result, _) = fixture.fail_until_response(&GroupError::NotLeader { leader: None });
     assert!(matches!(result, Err(ClientError::Refused(_))), "result={result:?}");
 }
@@ -107,11 +112,11 @@ fn test_query_fails_at_an_unavailable_range() {
 #[test]
 fn test_late_query_ends_early_after_contention_but_not_after_an_outage() {
     let short_page = ClientResponse::Page(Page { items: vec![create_item(0)], is_limit_reached: true });
-    for (execution_ms, expected_response) in [(3_400, Some(Ok(short_page))), (0, None)] {
+    for (execution_ms, expected_response) in [(Some(3_400), Some(Ok(short_page))), (Some(0), None), (None, None)] {
         let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
         fixture.advance_time(3_500);
         let sent = std::mem::take(&mut fixture.transport.requests).into_iter().next_back().unwrap();
-        fixture.deliver_reply(&sent, Ok(create_first_page(Duration::from_millis(execution_ms))));
+        fixture.deliver_reply(&sent, Ok(create_first_page(execution_ms.map(Duration::from_millis))));
         assert_eq!(fixture.take_response(), expected_response);
     }
 }

@@ -116,7 +116,7 @@ fn test_scan_continues_in_next_group_with_remaining_limits() {
             items: vec![create_item(number)],
             is_limit_reached: false,
             remainder,
-            execution_duration: Default::default(),
+            execution_duration: Some(Default::default()),
         })
     };
     let mut fixture = Fixture::new();
