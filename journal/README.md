@@ -550,3 +550,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
 - [460](bugs/7460-promoted-gateway-outlived-a-rollback.md) a gateway that had become a data node outlived a rollback
 - [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
+- [420](bugs/7420-rollback-omits-a-node.md) a rollback that left out a node mixed two states of the cluster

@@ -16,7 +16,10 @@ Two tests required the flag to trust the disk, which is this bug. `test_no_switc
 
 Both need an operator to restore a copy, and the manual says to use an empty disk instead.
 
-**Test.** `test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value` in `crates/node/tests/cluster/reboots.rs` is expected to fail.
+**Test.** `test_isolated_node_without_join_addresses_serves_no_old_value_from_an_empty_disk` in `crates/node/tests/cluster/reboots.rs` checks that remedy.
 
 **A worse effect,** which the independent test of the fix of bug 279 showed on 40d8802 too. If a one-node copy takes writes before its peers return, it logs them in a term that the original also used. Raft then takes its log for a matching one,
 and once it leads, about half of the cluster's later writes were undone on all replicas. Discarding the replicas of a node whose map is superseded was not tried; its log can match before that map arrives.
+
+**That effect is fixed** by [known nodes](../decisions/700-known-nodes.md): a copy that has led alone never accepts the later nodes, and refuses clients once it meets one.
+`test_one_node_copy_that_took_writes_undoes_none_and_refuses_clients` checks it.

@@ -23,12 +23,15 @@ The first fix had only the last two, and let a restarted gateway replace its sto
 **Cost.** Each election of the controller writes one more version, and the map has up to 64 more records, in formats of version 8. While the controller has no quorum, a restarted node frees no deleted table.
 Above 32 nodes, a node that hears only from gateways learns of a change at its next report.
 
-**Still open.** Only the controller knows which history is current, and nodes must serve without it.
+**What that left open.** Only the controller knows which history is current, and nodes must serve without it.
 - Until the controller answers it, a node uses an abandoned map for its clients, so it can miss a table or use another table's id. So does a restored node that has pulled that map.
 - A rollback to a one-node cluster that had grown looks like one old disk. The abandoned map then stays, and spreads.
 - The logs of a data node that joined after the snapshot are [bug 293](7293-abandoned-log-wins-an-election.md).
 
 The safe procedure is to stop all nodes, and to empty the directory of every gateway and of every node without a snapshot, before any node starts.
 
-**Tests.** `crates/node/tests/cluster/rollbacks.rs`, in which `test_gateway_has_no_abandoned_map_while_the_controller_is_down` is expected to fail.
+**Second fix.** With [known nodes](../decisions/700-known-nodes.md), a data node executes a gateway's request only if their epochs match, and a restored node takes no later node's map.
+A gateway without a controller takes the map of a data node that it knows, whatever its version. After a rollback to a one-node cluster that had grown, a gateway with the grown map is refused until it is emptied.
+
+**Tests.** `crates/node/tests/cluster/rollbacks.rs` and `histories.rs`.
 `test_map_with_other_tables_is_published_at_an_equal_version` covers the API threads.

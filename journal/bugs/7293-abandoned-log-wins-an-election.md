@@ -6,15 +6,18 @@
 
 **Cause.** Its logs had higher terms, and its configurations named the restored replicas. Raft grants a vote to a candidate outside the voter's configuration, which can be outdated.
 
-**Fix.** A report names the map position at which its node was last a member. If that is in another history and the map lacks the data node, the controller registers it as removed.
+**First fix.** A report names the map position at which its node was last a member. If that is in another history and the map lacks the data node, the controller registers it as removed.
 A replica ignores the Raft messages of a removed node that is not in its configuration.
 
 **Cost.** Such a node must be emptied before it serves again. If a node that an operator removed returns, a replica that has missed its addition does not follow it.
 
-**Still open.** The node can win an election before its removal has reached the voters, which needs the controller's quorum. It is not removed if the controller has had 64 elections since it reached that node's map version, or after a rollback to a one-node cluster.
+**What that left open.** The node can win an election before its removal has reached the voters, which needs the controller's quorum. It is not removed if the controller has had 64 elections since it reached that node's map version, or after a rollback to a one-node cluster.
 Several such nodes can also be a quorum by themselves. By reading, one that stores the controller's map and crashes before its removal registers as up.
 
-**Tests,** in `crates/node/tests/cluster/rollbacks.rs`:
+**Second fix.** [Known nodes](../decisions/700-known-nodes.md) replace the first: a restored node ignores the later one without the controller, which refuses to register it. That entry has the remaining limits.
 
-- `test_data_node_that_joined_after_the_snapshot_is_removed_and_wins_no_election`
-- `test_data_node_that_joined_after_the_snapshot_wins_no_election_before_its_removal` is expected to fail.
+**Tests,** in `crates/node/tests/cluster/rollbacks.rs` and `histories.rs`:
+
+- `test_data_node_that_joined_after_the_snapshot_is_refused_and_wins_no_election`
+- `test_data_node_that_joined_after_the_snapshot_wins_no_election_while_the_controller_is_down`
+- `test_later_node_is_refused_and_keeps_its_data_until_it_is_emptied`

@@ -74,6 +74,7 @@ function renderAlerts(status) {
   for (const address of status.conflicting_clusters ?? []) {
     alerts.push([`coppice init ran twice, so the node at ${address} is in another cluster. See coppice status.`]);
   }
+  for (const { message } of (status.history_conflicts ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
   for (const { message } of (status.blocked_moves ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
   for (const problem of listBackupProblems(status.backup)) alerts.push([problem]);
   if (!status.is_controller_available) {

@@ -61,6 +61,7 @@ export interface ClusterStatus extends LeafTotals {
   tables: string[];
   backup?: BackupStatus | null;
   conflicting_clusters?: string[];
+  history_conflicts?: { message: string }[];
   blocked_moves?: { message: string }[];
 }
 

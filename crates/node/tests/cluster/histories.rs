@@ -340,3 +340,19 @@ fn test_restarted_process_joins_unknown_peers_while_all_known_nodes_are_down() {
     cluster.start_node(0);
     table.assert_values(&mut cluster, 0, 0..ITEM_COUNT, 0);
 }
+
+#[test]
+fn test_gateway_that_became_a_data_node_after_the_snapshot_is_refused() {
+    let (mut cluster, _) = create_cluster_with_gateway(3);
+    roll_back_nodes(&mut cluster, 3, |cluster| {
+        cluster.crash_node(EXTRA_INDEX);
+        cluster.configs[EXTRA_INDEX].is_gateway_only = false;
+        cluster.start_node(EXTRA_INDEX);
+        cluster.wait_for_replication();
+        cluster.crash_node(EXTRA_INDEX);
+    });
+    cluster.start_node(EXTRA_INDEX);
+    cluster.advance_time(10 * SECOND);
+    assert_eq!(cluster.get_node(0).get_map().nodes.values().filter(|node| !node.is_gateway_only).count(), 3);
+    assert_eq!(list_conflicts(&mut cluster, 0), [("3".into(), HistoryConflictKind::Refused)]);
+}

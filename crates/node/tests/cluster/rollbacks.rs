@@ -296,3 +296,57 @@ fn test_abandoned_map_does_not_displace_a_cluster_that_has_since_replaced_its_no
     cluster.advance_time(20 * SECOND);
     assert!((0..3).all(|index| can_read_items(&mut cluster, &table, index)));
 }
+
+/// Node 0 keeps its restart marker, so it would accept a later node that had its data.
+#[test]
+fn test_rollback_beside_a_node_that_stayed_stopped_loses_nothing_if_later_nodes_are_emptied() {
+    let (mut cluster, table) = create_cluster(1);
+    cluster.crash_node(0);
+    roll_back_nodes(&mut cluster, 3, |cluster| {
+        (3..5).for_each(|_| cluster.add_node());
+        cluster.advance_time(60 * SECOND);
+        table.put_items(cluster, EXTRA_INDEX, 0..ITEM_COUNT, 9);
+        for index in 3..5 {
+            cluster.crash_node(index);
+            cluster.disks[index].restore_image(&Default::default());
+        }
+    });
+    (3..5).for_each(|index| cluster.start_node(index));
+    table.assert_values(&mut cluster, 0, 0..ITEM_COUNT, 0);
+    table.put_items(&mut cluster, 0, 0..ITEM_COUNT, 1);
+    force_elections(&mut cluster);
+    (0..5).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
+}
+
+/// The node that was left out is an ordinary member for its peers, so only the operator can keep its later data away.
+#[test]
+fn test_rollback_that_left_out_a_node_is_complete_once_that_node_is_removed_and_emptied() {
+    const OMITTED_INDEX: usize = 5;
+    // The omitted node is a member of the controller's group with the second seed.
+    for seed in 0..2 {
+        let mut cluster = Cluster::bootstrap_cluster(OMITTED_INDEX + 1, seed, |_, _| {});
+        let tables: Vec<_> = (0..12)
+            .map(|index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO))
+            .collect();
+        tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 0));
+        let node_id = cluster.get_node(OMITTED_INDEX).get_node_id();
+        roll_back_nodes(&mut cluster, OMITTED_INDEX, |cluster| {
+            for index in [3, 4] {
+                let node_id = cluster.get_node(index).get_node_id();
+                cluster.execute_admin_request(0, AdminRequest::DrainNode { node_id }).unwrap();
+            }
+            cluster.advance_time(60 * SECOND);
+            restart_nodes_in_turn(cluster);
+            tables.iter().for_each(|table| table.put_items(cluster, 0, 0..1, 9));
+            cluster.crash_node(OMITTED_INDEX);
+        });
+        cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+        cluster.disks[OMITTED_INDEX].restore_image(&Default::default());
+        cluster.start_node(OMITTED_INDEX);
+        cluster.advance_time(20 * SECOND);
+        tables.iter().for_each(|table| table.assert_values(&mut cluster, 0, 0..1, 0));
+        tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 1));
+        force_elections(&mut cluster);
+        tables.iter().for_each(|table| table.assert_values(&mut cluster, OMITTED_INDEX, 0..1, 1));
+    }
+}

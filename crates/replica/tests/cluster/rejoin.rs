@@ -349,3 +349,14 @@ fn test_disk_whose_other_members_were_all_replaced_learns_of_their_successors() 
     cluster.network.queue_filter = None;
     cluster.verify_groups();
 }
+
+#[test]
+fn test_node_gets_its_first_replica_only_once_that_is_allowed() {
+    let mut cluster = Cluster::new(1, 3, ReplicaConfig::default());
+    cluster.get_host(2).allow_first_replica(false);
+    cluster.create_group(GROUP, vec![0, 1, 2]);
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.get_host(1).has_replicas() && !cluster.get_host(2).has_replicas());
+    cluster.get_host(2).allow_first_replica(true);
+    assert!(cluster.wait_until(|cluster| cluster.get_host(2).has_replicas()) < cluster.config.election_timeout);
+}
