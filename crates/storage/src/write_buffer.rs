@@ -67,6 +67,11 @@ impl SpaceBuffer {
         self.entries.iter().map(|(key, entry)| (&key[..], entry.value.as_ref()))
     }
 
+    /// Returns the number of keys that [`Self::iterate_entries`] yields.
+    pub fn get_entry_count(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Returns the inclusive start and exclusive end of each deleted range, in ascending order.
     pub fn iterate_deleted_ranges(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         self.deleted_ranges.iter().map(|(start, end)| (&start[..], &end[..]))

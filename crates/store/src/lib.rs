@@ -5,9 +5,16 @@
 
 #![forbid(unsafe_code)]
 
+mod config;
 pub mod directory;
 mod error;
+mod layout;
 pub mod memory;
+pub mod merge;
+pub mod read;
+pub mod table;
 
+pub use config::{Compression, StoreConfig};
 pub use directory::Directory;
 pub use error::StoreError;
+pub use layout::StoreLayout;

@@ -1,0 +1,14 @@
+//! Reads of one store: values in batches, and scans in steps of limited work.
+//!
+//! Invariant: a read fails if it needs a damaged block, and never continues with an older table instead.
+
+mod cache;
+mod cursor;
+pub(crate) mod merging;
+mod point;
+mod scan;
+
+pub use cache::BlockCache;
+pub(crate) use point::read_values;
+pub use point::{get_values, remove_shadowed_keys};
+pub use scan::{read_range, scan_step};
