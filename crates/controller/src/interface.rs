@@ -55,12 +55,15 @@ pub struct HostedReplica {
     pub is_hashing: bool,
 }
 
-/// The space of a node's data disk. A capacity of 0 means that it is unknown.
+/// The space of a node's data disk. The shards of a process report equal shares of its capacity and free space. A
+/// capacity of 0 means that it is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct DiskSpace {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
+    /// The space of the node's own files. Other programs can use the rest of the volume.
+    pub used_bytes: u64,
     /// The node has discarded a copy that filled the disk, and refuses it until there is more space.
     pub is_refusing_copies: bool,
 }

@@ -60,6 +60,7 @@ impl LocalNode for LocalView<'_> {
         DiskSpace {
             capacity_bytes: statistics.total_disk_bytes,
             free_bytes: statistics.free_disk_bytes,
+            used_bytes: statistics.used_disk_bytes,
             is_refusing_copies: self.host.iterate_refused_copies().next().is_some(),
         }
     }

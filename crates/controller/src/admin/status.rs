@@ -104,8 +104,8 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let count_groups = |health| groups.iter().filter(|group| group.health == health).count() as u32;
     let sum_loads = |get: fn(&GroupLoad) -> u32| leaders.values().map(|(_, g)| u64::from(get(&g.load))).sum::<u64>();
     let get_size_bytes = |group_id| leaders.get(&group_id).map_or(0, |(_, group)| group.load.size_bytes);
-    let volumes = Volumes::new(map, get_size_bytes);
     let get_disk = |node_id| descriptions.get(&node_id).map(|description| description.disk).unwrap_or_default();
+    let volumes = Volumes::new(map, get_disk, get_size_bytes);
     let has_space = |group_id, node: &NodeRecord| {
         volumes.can_admit_copy(node.process_id, get_disk(node.id), get_size_bytes(group_id))
     };

@@ -167,7 +167,7 @@ impl<'a> Layout<'a> {
         let degraded_count = up_nodes.clone().filter(|node| node.is_degraded).count();
         let get_size_bytes = |group_id| observations.groups.get(&group_id).map_or(0, |group| group.load.size_bytes);
         let mut layout = Self {
-            volumes: Volumes::new(map, get_size_bytes),
+            volumes: Volumes::new(map, |node_id| observations.get_disk(node_id), get_size_bytes),
             failure_domains: FailureDomains::new(map),
             can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
             degraded_timeout: map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR,

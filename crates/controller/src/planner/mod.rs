@@ -22,6 +22,10 @@ use crate::{DiskSpace, ThreadUsage};
 use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// The reserve of a node on a volume that other programs have filled. Only a volume of under ten times this has less.
+const MIN_RESERVE_BYTES: u64 = 512 << 20;
+const MAX_RESERVE_BYTES: u64 = 2 << 30;
+
 /// What the nodes have recently reported. It is not replicated.
 #[derive(Clone, Debug, Default)]
 pub struct Observations {
@@ -70,8 +74,13 @@ impl Observations {
 }
 
 impl DiskSpace {
+    /// Returns the space that the node can use. Fractions of `capacity_bytes` would depend on other programs' files.
+    fn get_usable_bytes(self) -> u64 {
+        self.used_bytes.saturating_add(self.free_bytes).min(self.capacity_bytes)
+    }
+
     fn get_reserve_bytes(self) -> u64 {
-        (self.capacity_bytes / 10).min(2 << 30)
+        (self.get_usable_bytes() / 10).clamp(MIN_RESERVE_BYTES.min(self.capacity_bytes / 10), MAX_RESERVE_BYTES)
     }
 
     fn is_nearly_full(self) -> bool {

@@ -4,17 +4,20 @@
 //! volume would impair every group that already has a replica on it.
 
 use crate::DiskSpace;
-use coppicedb_protocol::{ClusterMap, GroupId, NodeId};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
 use rustc_hash::FxHashMap;
 
-/// The part of a volume that copies leave free.
+/// The part of a process's usable space, which is its own files and the free space, that copies leave free.
 const HEADROOM_PERCENT: u64 = 15;
 /// The disk space of a replica, with its compactions, relative to its item bytes.
 const SPACE_AMPLIFICATION: u64 = 2;
 
-/// The item bytes of the replicas on one volume.
+/// The space of one process's volume, and the item bytes of its replicas.
 #[derive(Clone, Copy, Default)]
 struct VolumeUsage {
+    usable_bytes: u64,
+    free_bytes: u64,
+    shard_count: u64,
     resident_bytes: u64,
     arriving_bytes: u64,
 }
@@ -25,8 +28,18 @@ pub(crate) struct Volumes {
 }
 
 impl Volumes {
-    pub fn new(map: &ClusterMap, get_size_bytes: impl Fn(GroupId) -> u64) -> Self {
+    pub fn new(
+        map: &ClusterMap,
+        get_disk: impl Fn(NodeId) -> DiskSpace,
+        get_size_bytes: impl Fn(GroupId) -> u64,
+    ) -> Self {
         let mut by_process = FxHashMap::<_, VolumeUsage>::default();
+        for node in map.nodes.values().filter(|node| node.state != NodeState::Removed) {
+            let (usage, disk) = (by_process.entry(node.process_id).or_default(), get_disk(node.id));
+            usage.usable_bytes += disk.get_usable_bytes();
+            usage.free_bytes += disk.free_bytes;
+            usage.shard_count += 1;
+        }
         for group in map.groups.values() {
             for node in group.target_members.iter().filter_map(|node_id| map.nodes.get(node_id)) {
                 let usage = by_process.entry(node.process_id).or_default();
@@ -44,7 +57,7 @@ impl Volumes {
         self.by_process.entry(process_id).or_default().arriving_bytes += size_bytes;
     }
 
-    /// Returns whether `disk`, the volume of `process_id`, can also take a replica of `size_bytes` item bytes. A group
+    /// Returns whether a shard of `process_id` with `disk` can also take a replica of `size_bytes` item bytes. A group
     /// without items, such as the controller's, fits on any volume.
     pub fn can_admit_copy(&self, process_id: NodeId, disk: DiskSpace, size_bytes: u64) -> bool {
         if size_bytes == 0 || disk.capacity_bytes == 0 {
@@ -54,8 +67,9 @@ impl Volumes {
         let required_bytes = size_bytes.saturating_add(usage.arriving_bytes).saturating_mul(SPACE_AMPLIFICATION);
         // Replicas that were just copied or compacted take less space than they will.
         let peak_used_bytes = usage.resident_bytes.saturating_mul(SPACE_AMPLIFICATION);
-        let free_bytes = disk.free_bytes.min(disk.capacity_bytes.saturating_sub(peak_used_bytes));
-        disk.has_space_for(required_bytes)
-            && free_bytes >= required_bytes.saturating_add(disk.capacity_bytes / 100 * HEADROOM_PERCENT)
+        let free_bytes = usage.free_bytes.min(usage.usable_bytes.saturating_sub(peak_used_bytes));
+        // Each shard keeps its reserve within its own share of the free space.
+        disk.has_space_for(required_bytes / usage.shard_count.max(1))
+            && free_bytes >= required_bytes.saturating_add(usage.usable_bytes / 100 * HEADROOM_PERCENT)
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::*;
 
-const FULL_DISK: DiskSpace = DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20, is_refusing_copies: false };
+const FULL_DISK: DiskSpace = create_disk(20 << 30, 1 << 20);
 
 fn create_filled_model() -> Model {
     let mut model = Model::new(1, 6, 1);
@@ -44,7 +44,7 @@ fn test_full_voter_is_replaced_although_its_group_is_not_healthy() {
 
 #[test]
 fn test_full_voter_is_replaced_above_the_threshold_of_shedding_and_in_an_empty_group() {
-    let eighth_free_disk = DiskSpace { capacity_bytes: 800 << 20, free_bytes: 99 << 20, is_refusing_copies: false };
+    let eighth_free_disk = create_disk(800 << 20, 99 << 20);
     for (disk, size_bytes) in [(eighth_free_disk, LEAF_BYTES), (FULL_DISK, 0)] {
         let mut model = create_filled_model();
         let full_node = model.map.groups[&GroupId(1)].members[1];
@@ -81,7 +81,7 @@ fn test_only_spare_node_fills_a_short_placement_instead_of_replacing_a_full_vote
 fn test_copy_that_stalls_above_the_reserve_gets_another_destination() {
     let mut model = create_filled_model();
     let destination = model.map.groups.get_mut(&GroupId(1)).unwrap().members.pop().unwrap();
-    let disk = DiskSpace { capacity_bytes: 400 << 20, free_bytes: 48 << 20, is_refusing_copies: false };
+    let disk = create_disk(400 << 20, 48 << 20);
     model.observations.nodes.get_mut(&destination).unwrap().disk = disk;
     let target = find_new_target(&model, GroupId(1)).expect("the group has a new target");
     assert!(!target.contains(&destination), "target={target:?}");

@@ -48,6 +48,11 @@ fn assert_balance(model: &Model, case: &str) {
     assert!(model.max_parallel_copy_count <= 3, "{case}: {}", model.max_parallel_copy_count);
 }
 
+/// Returns a volume that holds only one node's files.
+const fn create_disk(capacity_bytes: u64, free_bytes: u64) -> DiskSpace {
+    DiskSpace { capacity_bytes, free_bytes, used_bytes: capacity_bytes - free_bytes, is_refusing_copies: false }
+}
+
 #[test]
 fn test_new_cluster_is_spread_and_balanced() {
     for zone_count in [1, 3, 1_000] {
@@ -410,8 +415,7 @@ fn test_nearly_full_disk_sheds_and_receives_nothing() {
         fill_groups(model, Leaf::new(0.0, LEAF_BYTES), 20);
         model.run_for(Duration::from_secs(1));
         let full_node = model.map.groups[&GroupId(1)].members[1];
-        model.observations.nodes.get_mut(&full_node).unwrap().disk =
-            DiskSpace { capacity_bytes: 20 << 30, free_bytes: 1 << 20, is_refusing_copies: false };
+        model.observations.nodes.get_mut(&full_node).unwrap().disk = create_disk(20 << 30, 1 << 20);
         model.run_for(Duration::from_secs(2));
         for group in model.list_data_groups().filter(|group| group.members.contains(&full_node)) {
             assert!(model.leaves[&group.id].len() <= 20, "{case}: {group:?}");

@@ -16,7 +16,7 @@ fn create_model(node_count: usize) -> (Model, Vec<NodeId>) {
 }
 
 fn set_disk(model: &mut Model, node_id: NodeId, capacity_gib: u64, free_gib: u64) {
-    let disk = DiskSpace { capacity_bytes: capacity_gib * GIB, free_bytes: free_gib * GIB, is_refusing_copies: false };
+    let disk = create_disk(capacity_gib * GIB, free_gib * GIB);
     model.observations.nodes.get_mut(&node_id).unwrap().disk = disk;
 }
 
@@ -59,9 +59,32 @@ fn test_compacted_replicas_count_with_the_space_that_they_take_under_writes() {
 fn test_shards_of_a_process_share_the_space_of_their_volume() {
     let (mut model, zone_ids) = create_model(9);
     model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];
-    zone_ids.iter().for_each(|&node_id| set_disk(&mut model, node_id, 1_000, 152));
+    // Each of the two shards reports half of a volume of 1,000 GiB with 152 GiB free.
+    zone_ids.iter().for_each(|&node_id| set_disk(&mut model, node_id, 500, 76));
     model.set_state(zone_ids[2], NodeState::Down, true);
     assert_eq!(start_copies(&mut model).len(), 1);
+}
+
+#[test]
+fn test_replicas_of_all_shards_count_against_the_whole_volume() {
+    let (mut model, zone_ids) = create_model(9);
+    model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];
+    // Each shard holds about 12 GiB of items, so the process has more than half of one shard's share.
+    zone_ids.iter().for_each(|&node_id| set_disk(&mut model, node_id, 45, 30));
+    model.set_state(zone_ids[2], NodeState::Down, true);
+    assert_ne!(start_copies(&mut model), []);
+}
+
+#[test]
+fn test_files_of_other_programs_do_not_block_a_copy_that_fits() {
+    for (free_bytes, is_admitted) in [(25 * GIB, true), (3 * GIB, true), (GIB / 2, false)] {
+        let (mut model, zone_ids) = create_model(6);
+        model.observations.groups.values_mut().for_each(|group| group.load.size_bytes /= 10_000);
+        let disk = DiskSpace { used_bytes: 20 << 20, ..create_disk(252 * GIB, free_bytes) };
+        model.observations.nodes.get_mut(&zone_ids[0]).unwrap().disk = disk;
+        model.set_state(zone_ids[1], NodeState::Down, true);
+        assert_eq!(!start_copies(&mut model).is_empty(), is_admitted, "free_bytes={free_bytes}");
+    }
 }
 
 #[test]
