@@ -259,6 +259,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [780](decisions/780-independent-test-of-histories.md) An independent test of the known-nodes rules
 - [781](decisions/781-restore-bounds-not-independently-tested.md) The restore bounds have no independent test yet
 - [782](decisions/782-review-of-changed-tests.md) Review of the tests that changed after 7d50ad21
+- [890](decisions/890-table-permissions.md) Table permissions are checked where a name becomes a table
 
 ## Bugs
 

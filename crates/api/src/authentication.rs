@@ -6,11 +6,11 @@
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::sigv4::{self, ALGORITHM, HexDigest, SCOPE_SUFFIX, SignedRequest, SigningKey};
-use crate::{CredentialStore, Role, ServerConfig};
+use crate::{CredentialStore, Permissions, ServerConfig};
 use coppicedb_protocol::{ReplayWindow, RequestDate};
 use httparse::Header;
 use rustc_hash::FxHashMap;
-use std::{net::IpAddr, sync::Arc, time::SystemTime};
+use std::{net::IpAddr, rc::Rc, sync::Arc, time::SystemTime};
 
 const MAX_CLOCK_SKEW_SECONDS: u64 = 15 * 60;
 const MAX_CACHED_KEY_COUNT: usize = 1_024;
@@ -111,6 +111,11 @@ pub(crate) fn get_signing_region<'a>(request: &Request<'a>) -> Option<&'a str> {
     Authorization::parse(request.authorization?)?.credential.split('/').nth(2)
 }
 
+/// Returns the key id that a request names, which is unverified, or an empty string.
+pub(crate) fn get_claimed_key_id<'a>(request: &Request<'a>) -> &'a str {
+    request.authorization.and_then(Authorization::parse).map_or("", |authorization| authorization.split_credential().0)
+}
+
 /// Returns whether the last `Authorization` of `headers`, which is the one that is verified, covers the header `name`.
 pub(crate) fn is_header_signed(headers: &[Header<'_>], name: &str) -> bool {
     let header = headers.iter().rfind(|header| header.name.eq_ignore_ascii_case("authorization"));
@@ -139,7 +144,7 @@ pub(crate) struct Verifier {
     store: Arc<CredentialStore>,
     store_version: u64,
     /// By `Credential` field. Only a valid signature adds an entry.
-    signing_keys: FxHashMap<Box<str>, (SigningKey, Role)>,
+    signing_keys: FxHashMap<Box<str>, (SigningKey, Rc<Permissions>)>,
     buffer: Vec<u8>,
 }
 
@@ -159,7 +164,7 @@ impl Verifier {
         request: &Request<'_>,
         authorization: Authorization<'_>,
         body_digest: HexDigest,
-    ) -> ApiResult<Role> {
+    ) -> ApiResult<Rc<Permissions>> {
         let Authorization { credential, signed_headers, signature } = authorization;
         let (key_id, scope) = authorization.split_credential();
         let store_version = self.store.get_version();
@@ -187,15 +192,16 @@ impl Verifier {
             );
             Err(ApiError::new(ErrorKind::InvalidSignature, message))
         };
-        if let Some((signing_key, role)) = self.signing_keys.get(credential) {
-            return check_signature(signing_key).map(|()| *role);
+        if let Some((signing_key, permissions)) = self.signing_keys.get(credential) {
+            return check_signature(signing_key).map(|()| permissions.clone());
         }
         let credentials = self.store.get_credentials();
-        let (access_key, role) = credentials.find_key(key_id).ok_or_else(|| create_unknown_key_error(key_id))?;
+        let (access_key, permissions) = credentials.find_key(key_id).ok_or_else(|| create_unknown_key_error(key_id))?;
         let signing_key = SigningKey::derive(&access_key.secret, scope);
         check_signature(&signing_key)?;
-        self.signing_keys.insert(credential.into(), (signing_key, role));
-        Ok(role)
+        let permissions = Rc::new(permissions.clone());
+        self.signing_keys.insert(credential.into(), (signing_key, permissions.clone()));
+        Ok(permissions)
     }
 }
 

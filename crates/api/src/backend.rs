@@ -1,6 +1,6 @@
 //! What the API needs from the node that it runs in.
 
-use crate::{Operation, Role};
+use crate::{AuditLog, Operation, Permissions};
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, GroupId, REQUEST_TIMEOUT, TableRecord};
@@ -111,8 +111,14 @@ pub struct OtherRequest<'a> {
     pub query: &'a str,
     /// The body.
     pub body: &'a [u8],
-    /// The client's role if the signature is valid or the server has no credentials, else a message for the client.
-    pub authentication: Result<Role, String>,
+    /// The client's permissions if the signature is valid or the server has no credentials, else a message for it.
+    pub authentication: Result<&'a Permissions, &'a str>,
+    /// The key id that the request names, whether or not its signature is valid.
+    pub claimed_key_id: &'a str,
+    /// The `x-amzn-RequestId` of the response.
+    pub id: u64,
+    /// Receives the request if it is denied, or changes the cluster.
+    pub audit_log: &'a AuditLog,
 }
 
 /// The response to an [`OtherRequest`].

@@ -136,7 +136,7 @@ impl ChunkedHead {
             size_bytes: request.size_bytes,
             expects_continue: request.expects_continue,
             is_retry: request.is_possible_retry(),
-            large_body_error: server.check_request_head(request).err(),
+            large_body_error: server.check_request_head(request).err().map(|error| server.audit_error(request, error)),
         }
     }
 }
@@ -230,7 +230,8 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 Some(request) if request.size_bytes <= self.input.len() => break request,
                 Some(request) => {
                     if request.size_bytes > UNCOUNTED_BUFFER_BYTES {
-                        server.check_request_head(&request).map_err(Termination::Reject)?;
+                        let result = server.check_request_head(&request);
+                        result.map_err(|error| Termination::Reject(server.audit_error(&request, error)))?;
                     }
                     let progress = (request.size_bytes, request.is_possible_retry());
                     if request.expects_continue {

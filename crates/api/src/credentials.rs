@@ -1,6 +1,6 @@
 //! Access keys from a file in the AWS shared credentials format. No error message or debug output contains a secret.
 
-use crate::Role;
+use crate::{Permissions, Role};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
@@ -9,6 +9,7 @@ use std::{fmt, fs, io};
 const ID_SETTING: &str = "aws_access_key_id";
 const SECRET_SETTING: &str = "aws_secret_access_key";
 const ROLE_SETTING: &str = "role";
+const TABLES_SETTING: &str = "tables";
 
 /// An access key id with its secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -36,16 +37,16 @@ pub enum CredentialsError {
 }
 
 /// The access keys of all profiles of a file, in file order. A usable file has at least one.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Credentials {
     profiles: Vec<Profile>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 struct Profile {
     name: String,
     key: AccessKey,
-    role: Role,
+    permissions: Permissions,
 }
 
 #[derive(Default)]
@@ -54,10 +55,11 @@ struct Section<'a> {
     id: Option<&'a str>,
     secret: Option<&'a str>,
     role: Option<&'a str>,
+    tables: Option<&'a str>,
 }
 
 impl Credentials {
-    /// Reads a credentials file. Settings other than the key id, the secret and the role are skipped.
+    /// Reads a credentials file. Settings other than the key id, the secret, the role and the tables are skipped.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
         Self::parse_file(path, &read_text(path)?)
     }
@@ -83,19 +85,26 @@ impl Credentials {
 
     fn parse(text: &str) -> Result<Self, String> {
         let mut credentials = Self { profiles: Vec::new() };
-        for Section { name, id, secret, role } in parse_sections(text)? {
+        for Section { name, id, secret, role, tables } in parse_sections(text)? {
             let key = match (id, secret) {
                 (Some(id), Some(secret)) => AccessKey { id: id.into(), secret: secret.into() },
                 (None, None) => continue,
                 (None, _) => return Err(format!("profile {name:?} has no {ID_SETTING}")),
                 (_, None) => return Err(format!("profile {name:?} has no {SECRET_SETTING}")),
             };
-            let role =
-                role.map_or(Ok(Role::Admin), str::parse).map_err(|error| format!("profile {name:?}: {error}"))?;
-            if credentials.find_key(&key.id).is_some_and(|earlier| earlier != (&key, role)) {
-                return Err(format!("profile {name:?} repeats {ID_SETTING}={:?} with another secret or role", key.id));
+            let describe_error = |error| format!("profile {name:?}: {error}");
+            let permissions = Permissions {
+                key_id: key.id.clone(),
+                role: role.map_or(Ok(Role::Admin), str::parse).map_err(describe_error)?,
+                tables: tables.map(str::parse).transpose().map_err(describe_error)?,
+            };
+            if credentials.find_key(&key.id).is_some_and(|earlier| earlier != (&key, &permissions)) {
+                return Err(format!(
+                    "profile {name:?} repeats {ID_SETTING}={:?} with another secret or role, or other tables",
+                    key.id
+                ));
             }
-            credentials.profiles.push(Profile { name: name.into(), key, role });
+            credentials.profiles.push(Profile { name: name.into(), key, permissions });
         }
         if credentials.profiles.is_empty() {
             return Err(format!("no profile has {ID_SETTING} and {SECRET_SETTING}"));
@@ -103,9 +112,9 @@ impl Credentials {
         Ok(credentials)
     }
 
-    /// Returns the key with the given id, and its role.
-    pub fn find_key(&self, id: &str) -> Option<(&AccessKey, Role)> {
-        self.profiles.iter().find(|profile| profile.key.id == id).map(|profile| (&profile.key, profile.role))
+    /// Returns the key with the given id, and its permissions.
+    pub fn find_key(&self, id: &str) -> Option<(&AccessKey, &Permissions)> {
+        self.profiles.iter().find(|profile| profile.key.id == id).map(|profile| (&profile.key, &profile.permissions))
     }
 
     /// Returns the key of a profile. The name is case-insensitive.
@@ -142,13 +151,18 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
                 ROLE_SETTING => (ROLE_SETTING, &mut section.role),
-                // Skipping a misspelled setting would make the key an administrator's.
+                TABLES_SETTING => (TABLES_SETTING, &mut section.tables),
+                // Skipping a misspelled setting would give the key every table, or make it an administrator's.
+                name if name.contains("tab") => {
+                    return Err(format!("line {line_number}: tables must be given as `{TABLES_SETTING} = NAME, ...`"));
+                }
                 _ if value.parse::<Role>().is_ok_and(|role| role != Role::Admin) => {
                     return Err(format!("line {line_number}: a role must be given as `{ROLE_SETTING} = {value}`"));
                 }
                 _ => continue,
             };
-            if value.is_empty() || !value.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let is_word = !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_graphic());
+            if !is_word && setting != TABLES_SETTING {
                 return Err(format!("line {line_number}: {setting} must be printable ASCII without spaces"));
             }
             if target.replace(value).is_some() {
@@ -256,6 +270,17 @@ mod tests {
     }
 
     #[test]
+    fn test_variants_of_the_tables_setting_permit_the_same_tables() {
+        for line in ["tables = game-*, chat", "Tables:chat,game-*, # both", "tables = \"game-*\", 'chat'\r"] {
+            let credentials = load_content(format!("{CLEAN_FILE}{line}\n").as_bytes()).unwrap();
+            let (_, permissions) = credentials.find_key("AKID").unwrap();
+            let names = ["game-", "game-items", "chat", "game", "my-game-items", "chats", "Chat"];
+            let permitted_names = Vec::from_iter(names.into_iter().filter(|name| permissions.can_use_table(name)));
+            assert_eq!(permitted_names, names[..3], "line={line:?}");
+        }
+    }
+
+    #[test]
     fn test_unusable_file_revokes_the_keys_that_it_lacks() {
         let format_profile = |id: &str| format!("[{id}]\n{ID_SETTING} = {id}\n{SECRET_SETTING} = secret{id}\n");
         let [first, second] = ["KEY1", "KEY"].map(format_profile);
@@ -287,6 +312,11 @@ mod tests {
             (String::new(), "no profile has"),
             (format!("{CLEAN_FILE}role = readonly"), "role must be admin, read-write or read-only"),
             (format!("{CLEAN_FILE}roles = read-only"), "line 4: a role must be given as"),
+            (format!("{CLEAN_FILE}tables ="), "tables must be table names"),
+            (format!("{CLEAN_FILE}tables = game chat"), "separated by commas"),
+            (format!("{CLEAN_FILE}table = chat"), "line 4: tables must be given as"),
+            (format!("{CLEAN_FILE}tables = chat\ntables = game"), "line 5: tables occurs twice"),
+            (format!("{CLEAN_FILE}tables = chat\n{CLEAN_FILE}"), "or other tables"),
             (format!("{CLEAN_FILE}role = read-only\n{CLEAN_FILE}"), "another secret or role"),
             ("[a]\naws_secret_access_key = hunter2".into(), "profile \"a\" has no aws_access_key_id"),
             ("[a]\naws_access_key_id = A\nhunter2".into(), "line 3: expected"),

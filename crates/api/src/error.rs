@@ -48,6 +48,18 @@ pub(crate) enum ErrorKind {
 }
 
 impl ErrorKind {
+    /// Returns whether the client's key is missing or wrong, or lacks a permission.
+    pub fn is_denial(self) -> bool {
+        matches!(
+            self,
+            Self::MissingAuthenticationToken
+                | Self::IncompleteSignature
+                | Self::UnrecognizedClient
+                | Self::InvalidSignature
+                | Self::AccessDenied
+        )
+    }
+
     /// Returns the HTTP status code, the namespace and the name of the error type.
     fn get_wire_type(self) -> (u16, &'static str, &'static str) {
         match self {
@@ -96,6 +108,10 @@ pub(crate) struct ApiError {
 }
 
 impl ApiError {
+    pub fn from_denial(message: String) -> Self {
+        Self::new(ErrorKind::AccessDenied, message)
+    }
+
     #[cold]
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
         Self { kind, message: message.into(), extra_members: Vec::new() }

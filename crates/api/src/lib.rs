@@ -4,6 +4,7 @@
 //! accepted connections with it on a current-thread tokio runtime.
 
 mod arrival;
+mod audit;
 mod authentication;
 mod backend;
 mod chunked;
@@ -13,9 +14,11 @@ mod error;
 mod expiry;
 mod gzip;
 mod large_requests;
+mod log_limit;
 mod message;
 mod operations;
-mod role;
+mod permissions;
+mod request_context;
 mod sdk;
 mod server;
 mod sigv4;
@@ -23,9 +26,10 @@ mod table_cache;
 mod target;
 
 pub use arrival::{ArrivalClock, DatedStream};
+pub use audit::AuditLog;
 pub use backend::{Backend, BackupState, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};
-pub use role::Role;
+pub use permissions::{Permissions, Role, TablePatterns};
 pub use server::{Server, ServerConfig};
 pub use sigv4::{SignatureHeaders, Signer};
 pub use target::Operation;

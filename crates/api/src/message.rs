@@ -231,6 +231,14 @@ impl<'a> Request<'a> {
         self.parse_attempt_number() > Some(1)
     }
 
+    /// Returns the name of the DynamoDB operation, or else the path. Both are the client's text.
+    pub fn describe_operation(&self) -> String {
+        if !self.is_operation() {
+            return self.path_and_query.split('?').next().unwrap_or_default().into();
+        }
+        String::from_utf8_lossy(self.target.rsplit(|&byte| byte == b'.').next().unwrap_or_default()).into()
+    }
+
     /// Turns an authentication `error` into an unknown outcome if an earlier attempt, which could still be
     /// authenticated, can have changed something.
     pub fn account_for_authenticated_try(&self, error: ApiError) -> ApiError {

@@ -3,17 +3,19 @@
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
 use crate::arrival::{ArrivalClock, PollClock};
-use crate::authentication::{Authorization, Verifier, check_local_origin};
+use crate::authentication::{Authorization, Verifier, check_local_origin, get_claimed_key_id};
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::operations::execute_operation;
+use crate::request_context::RequestContext;
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
-use crate::{Backend, CredentialStore, Operation, OtherRequest, Role};
+use crate::{AuditLog, Backend, CredentialStore, Operation, OtherRequest, Permissions};
 use std::cell::{Cell, RefCell};
 use std::mem::MaybeUninit;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
@@ -38,6 +40,7 @@ pub struct ServerConfig {
     pub expiry_scan_rate: u32,
     /// The minimum time between the starts of two passes of [`Server::run_expiry`].
     pub expiry_interval: Duration,
+    pub(crate) audit_log: Arc<AuditLog>,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) write_capacity: Arc<Semaphore>,
@@ -54,6 +57,7 @@ impl ServerConfig {
             idle_timeout: Duration::from_secs(300),
             expiry_scan_rate: 500,
             expiry_interval: Duration::from_secs(5),
+            audit_log: Arc::default(),
             buffered_bytes: Arc::default(),
             read_capacity: Arc::default(),
             write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
@@ -68,6 +72,8 @@ pub struct Server<B> {
     pub(crate) config: ServerConfig,
     pub(crate) table_cache: RefCell<TableCache>,
     verifier: Option<RefCell<Verifier>>,
+    /// For the requests to a server without credentials.
+    default_permissions: Rc<Permissions>,
     /// Starts at a random value, so that ids are unique across threads and processes.
     id_counter: Cell<u128>,
     pub(crate) poll_clock: PollClock,
@@ -85,6 +91,7 @@ impl<B: Backend> Server<B> {
         Self {
             backend,
             verifier: config.credentials.clone().map(|store| RefCell::new(Verifier::new(store))),
+            default_permissions: Rc::new(Permissions::UNRESTRICTED),
             config,
             table_cache: RefCell::default(),
             id_counter: Cell::new(u128::from_le_bytes(seed)),
@@ -140,6 +147,10 @@ impl<B: Backend> Server<B> {
         xxhash_rust::xxh3::xxh3_128(&self.id_counter.replace(self.id_counter.get().wrapping_add(1)).to_le_bytes())
     }
 
+    fn generate_request_id(&self) -> u64 {
+        self.generate_unique_id() as u64
+    }
+
     /// Leaves the response to `request` in `response`. Its connection closes after a failed authentication, since it would
     /// keep a place among the few that have no signature.
     pub(crate) async fn handle_request(
@@ -151,6 +162,7 @@ impl<B: Backend> Server<B> {
         if self.verifier.is_none()
             && let Err(error) = check_local_origin(request)
         {
+            self.log_denial(request, &error);
             return self.write_error(&error, response);
         }
         if !request.is_operation() {
@@ -160,32 +172,38 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
+        let request_id = self.generate_request_id();
         let result = match self.admit_request(operation, request).await {
-            Ok(()) if request.is_gzip => {
-                Box::pin(async {
-                    let (body, _reservation) = self.decompress_body(request).await?;
-                    let request = request.replace_body(&body);
-                    execute_operation(self, operation, &request, received_at, response.start_body()).await
-                })
-                .await
+            Ok(permissions) => {
+                let context = RequestContext { id: request_id, received_at, permissions };
+                if request.is_gzip {
+                    Box::pin(async {
+                        let (body, _reservation) = self.decompress_body(request).await?;
+                        let request = request.replace_body(&body);
+                        execute_operation(self, operation, &request, &context, response.start_body()).await
+                    })
+                    .await
+                } else {
+                    execute_operation(self, operation, request, &context, response.start_body()).await
+                }
             }
-            Ok(()) => execute_operation(self, operation, request, received_at, response.start_body()).await,
             Err(error) => {
                 response.closes_connection = !matches!(error.kind, ErrorKind::NotSubmitted | ErrorKind::AccessDenied);
-                Err(request.account_for_authenticated_try(error))
+                Err(error)
             }
         };
+        let result = result.map_err(|error| self.audit_error(request, error));
         let body_bytes = if result.is_ok() { response.get_body().len() } else { 0 };
         let error_name = match self.admit_encoded_response(operation, result, body_bytes) {
             Ok(()) => {
-                self.write_head(200, response);
+                self.write_head(200, request_id, response);
                 None
             }
             Err(error) => {
                 let error = error.account_for_retry(operation.is_mutation() && request.is_possible_retry());
                 response.waits_for_original = error.is_ambiguous_call();
                 response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
-                self.write_error(&error, response);
+                self.write_error_with_id(&error, request_id, response);
                 Some(error.kind.get_name())
             }
         };
@@ -193,13 +211,25 @@ impl<B: Backend> Server<B> {
     }
 
     /// Decides whether a request is decoded. The memory limit is checked before the signature, which costs more.
-    async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult {
+    async fn admit_request(&self, operation: Operation, request: &Request<'_>) -> ApiResult<Rc<Permissions>> {
         // Operations on one item are refused later, so that unread large responses do not starve them.
         let limit_multiple = if operation.is_multi_item_read() { 1 } else { 2 };
         self.check_buffered_bytes(limit_multiple)?;
-        let role = self.verify_signature(request).await?;
-        let permission = role.require_role(operation.get_required_role(), operation.get_name());
-        permission.map_err(|message| ApiError::new(ErrorKind::AccessDenied, message))
+        let permissions = self.verify_signature(request).await?;
+        permissions.require_role(operation.get_required_role(), operation.get_name()).map_err(ApiError::from_denial)?;
+        Ok(permissions)
+    }
+
+    /// Logs `error` if it is a denial, and returns what the client is told.
+    pub(crate) fn audit_error(&self, request: &Request<'_>, error: ApiError) -> ApiError {
+        if error.kind.is_denial() {
+            self.log_denial(request, &error);
+        }
+        request.account_for_authenticated_try(error)
+    }
+
+    fn log_denial(&self, request: &Request<'_>, error: &ApiError) {
+        self.config.audit_log.log_denial(get_claimed_key_id(request), &request.describe_operation(), &error.message);
     }
 
     /// Decides about a request whose client has stopped sending. That client may have timed out and concluded that nothing
@@ -240,49 +270,62 @@ impl<B: Backend> Server<B> {
     /// Checks all that can be checked without the body, which decides whether a large one is buffered.
     pub(crate) fn check_request_head(&self, request: &Request<'_>) -> ApiResult {
         match &self.verifier {
-            Some(verifier) => {
-                let result = verifier.borrow().check_head(request, SystemTime::now());
-                result.map_err(|error| request.account_for_authenticated_try(error))
-            }
+            Some(verifier) => verifier.borrow().check_head(request, SystemTime::now()),
             None => check_local_origin(request),
         }
     }
 
-    async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Role> {
-        let mut role = Role::Admin;
-        if let Some(verifier) = &self.verifier {
+    async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Rc<Permissions>> {
+        let permissions = if let Some(verifier) = &self.verifier {
             let authorization = Authorization::from_request(request, SystemTime::now())?;
             let body_digest = self.process_body(request, compute_digest).await;
-            role = verifier.borrow_mut().verify_request(request, authorization, body_digest)?;
-        }
+            verifier.borrow_mut().verify_request(request, authorization, body_digest)?
+        } else {
+            self.default_permissions.clone()
+        };
         self.backend.record_authentication();
-        Ok(role)
+        Ok(permissions)
     }
 
     async fn handle_other_request(&self, request: &Request<'_>, response: &mut ResponseBuffer) {
         let (path, query) = request.path_and_query.split_once('?').unwrap_or((request.path_and_query, ""));
         let method = if request.method == "HEAD" { "GET" } else { request.method };
-        let authentication = self.verify_signature(request).await.map_err(|error| error.message);
-        let reply = self.backend.serve_other(OtherRequest { method, path, query, body: request.body, authentication });
+        let authentication = self.verify_signature(request).await;
+        let id = self.generate_request_id();
+        let reply = self.backend.serve_other(OtherRequest {
+            method,
+            path,
+            query,
+            body: request.body,
+            authentication: authentication.as_deref().map_err(|error| error.message.as_str()),
+            claimed_key_id: get_claimed_key_id(request),
+            id,
+            audit_log: &self.config.audit_log,
+        });
         let reply = reply.await;
         response.start_body().extend_from_slice(&reply.body);
         response.start_head(reply.status, reply.content_type);
+        response.add_header("x-amzn-requestid", itoa::Buffer::new().format(id));
         response.add_header("x-content-type-options", "nosniff");
         reply.headers.iter().for_each(|(name, value)| response.add_header(name, value));
     }
 
     pub(crate) fn write_error(&self, error: &ApiError, response: &mut ResponseBuffer) {
+        self.write_error_with_id(error, self.generate_request_id(), response);
+    }
+
+    fn write_error_with_id(&self, error: &ApiError, request_id: u64, response: &mut ResponseBuffer) {
         error.write_json(response.start_body());
-        self.write_head(error.kind.get_status(), response);
+        self.write_head(error.kind.get_status(), request_id, response);
         if error.kind == ErrorKind::InvalidSignature {
             // SDKs correct their clock skew from this header.
             response.add_header("date", &httpdate::fmt_http_date(SystemTime::now()));
         }
     }
 
-    fn write_head(&self, status: u16, response: &mut ResponseBuffer) {
+    fn write_head(&self, status: u16, request_id: u64, response: &mut ResponseBuffer) {
         response.start_head(status, JSON_CONTENT_TYPE);
-        response.add_header("x-amzn-requestid", itoa::Buffer::new().format(self.generate_unique_id() as u64));
+        response.add_header("x-amzn-requestid", itoa::Buffer::new().format(request_id));
         response.add_header("x-amz-crc32", itoa::Buffer::new().format(crc32fast::hash(response.get_body())));
     }
 }

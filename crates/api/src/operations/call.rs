@@ -1,6 +1,8 @@
 //! The state of one request: its identity, and the tables that it names.
 //!
-//! Invariant: within one execution of a request, a table name always resolves to the same table.
+//! Invariant: within one execution of a request, a table name always resolves to the same table. A request reaches
+//! a table only through [`Call::resolve_table`], [`Call::fetch_record`] or [`Call::execute_table_request`], which check
+//! the key's permission first.
 
 use super::decoding::ReturnConsumedCapacity;
 use super::earlier_tries::EarlierTryCheck;
@@ -9,6 +11,7 @@ use super::legacy::ErrorMapping;
 use crate::authentication::compute_replay_window;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
+use crate::request_context::RequestContext;
 use crate::table_cache::{Table, parse_table_name};
 use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
@@ -54,7 +57,7 @@ struct UsedTable {
 pub(super) struct Call<'a, B> {
     pub server: &'a Server<B>,
     pub request: &'a Request<'a>,
-    pub received_at: Instant,
+    pub context: &'a RequestContext,
     /// See [`Self::account_for_earlier_tries`].
     pub earlier_try_check: Option<EarlierTryCheck>,
     /// The name that this execution could not resolve.
@@ -69,11 +72,11 @@ pub(super) struct Call<'a, B> {
 }
 
 impl<'a, B: Backend> Call<'a, B> {
-    pub fn new(server: &'a Server<B>, request: &'a Request<'a>, received_at: Instant) -> Self {
+    pub fn new(server: &'a Server<B>, request: &'a Request<'a>, context: &'a RequestContext) -> Self {
         Self {
             server,
             request,
-            received_at,
+            context,
             earlier_try_check: None,
             unresolved_name: None,
             error_mapping: ErrorMapping::default(),
@@ -86,7 +89,7 @@ impl<'a, B: Backend> Call<'a, B> {
 
     /// Returns the deadline of the request's writes, and of all lookups that resolve its table names.
     pub fn get_deadline(&self) -> Instant {
-        self.received_at + REQUEST_TIMEOUT
+        self.context.received_at + REQUEST_TIMEOUT
     }
 
     /// Returns the deadline of all reads of the request, which starts with the first.
@@ -134,6 +137,7 @@ impl<'a, B: Backend> Call<'a, B> {
         if let Some(used) = self.used_tables.iter().find(|used| used.table.name == name) {
             return Ok(used.table.clone());
         }
+        self.require_table(name)?;
         let find_cached_table = || self.server.table_cache.borrow_mut().find_table(&self.server.backend, name);
         let table = match (!self.is_cache_bypassed).then(find_cached_table).flatten() {
             Some(table) => table,
@@ -150,6 +154,10 @@ impl<'a, B: Backend> Call<'a, B> {
             transaction_member: None,
         });
         Ok(table)
+    }
+
+    fn require_table(&self, name: &str) -> ApiResult {
+        self.context.permissions.require_table(name).map_err(ApiError::from_denial)
     }
 
     /// Returns the tables that this execution has resolved.
@@ -169,6 +177,7 @@ impl<'a, B: Backend> Call<'a, B> {
 
     /// Returns the catalog's current record of a table, which may be in deletion.
     pub async fn fetch_record(&self, name: &str) -> ApiResult<Arc<TableRecord>> {
+        self.require_table(name)?;
         self.fetch_record_until(name, self.get_read_deadline()).await
     }
 
@@ -180,7 +189,12 @@ impl<'a, B: Backend> Call<'a, B> {
 
     /// Executes a catalog change of the table `name`, and returns the table afterwards.
     pub async fn execute_table_request(&self, name: &str, request: CatalogRequest) -> ApiResult<Arc<TableRecord>> {
-        extract_table(name, self.execute_write(0, ClientRequest::Catalog(request)).await?)
+        self.require_table(name)?;
+        let RequestContext { id, permissions, .. } = self.context;
+        let audit_log = &self.server.config.audit_log;
+        audit_log.log_change(&permissions.key_id, &self.request.describe_operation(), name, *id);
+        let result = async { extract_table(name, self.execute_write(0, ClientRequest::Catalog(request)).await?) };
+        result.await.inspect_err(|error| audit_log.log_failure(*id, &error.message))
     }
 
     pub fn record_usage(&mut self, table_id: TableId, usage: Usage) {

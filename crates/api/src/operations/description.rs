@@ -11,6 +11,8 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 const MAX_NAMES_PER_PAGE: i64 = 100;
+/// The names that one request to the catalog reads for a key that may use only some tables.
+const FILTERED_PAGE_NAME_COUNT: usize = 1_000;
 /// Reported where the protocol requires a throughput limit. None is enforced.
 const UNLIMITED_UNITS: i32 = i32::MAX;
 
@@ -70,13 +72,29 @@ impl<B: Backend> Call<'_, B> {
             after.map(|name| parse_table_name("ExclusiveStartTableName", &name).map(String::from)).transpose()?;
         let limit = require_range("Limit", limit.unwrap_or(MAX_NAMES_PER_PAGE), 1..=MAX_NAMES_PER_PAGE)? as usize;
         // One more name than the limit shows whether another page follows.
-        let request = ClientRequest::Catalog(CatalogRequest::List { after, limit: limit as u32 + 1 });
-        match self.server.backend.execute(request).await? {
-            ClientResponse::Catalog(CatalogResponse::Names(names)) if names.len() > limit => {
-                Ok(json!({ "TableNames": names[..limit], "LastEvaluatedTableName": names[limit - 1] }))
+        let names = self.fetch_permitted_names(after, limit + 1).await?;
+        if names.len() > limit {
+            return Ok(json!({ "TableNames": names[..limit], "LastEvaluatedTableName": names[limit - 1] }));
+        }
+        Ok(json!({ "TableNames": names }))
+    }
+
+    /// Returns the first names after `after` that the key may use: `min_count` or more, or else all of them.
+    async fn fetch_permitted_names(&self, mut after: Option<String>, min_count: usize) -> ApiResult<Vec<String>> {
+        let permissions = &self.context.permissions;
+        let limit = if permissions.tables.is_some() { FILTERED_PAGE_NAME_COUNT } else { min_count };
+        let mut permitted_names = Vec::new();
+        loop {
+            let request = ClientRequest::Catalog(CatalogRequest::List { after, limit: limit as u32 });
+            let response = self.server.backend.execute_until(request, self.get_read_deadline()).await?;
+            let ClientResponse::Catalog(CatalogResponse::Names(names)) = response else {
+                return Err(ApiError::from_unexpected_response());
+            };
+            after = names.get(limit - 1).cloned();
+            permitted_names.extend(names.into_iter().filter(|name| permissions.can_use_table(name)));
+            if after.is_none() || permitted_names.len() >= min_count {
+                return Ok(permitted_names);
             }
-            ClientResponse::Catalog(CatalogResponse::Names(names)) => Ok(json!({ "TableNames": names })),
-            _ => Err(ApiError::from_unexpected_response()),
         }
     }
 

@@ -74,7 +74,7 @@ impl<B: Backend> Call<'_, B> {
     }
 
     async fn execute_check(&self, request: ClientRequest) -> ClientResult {
-        self.server.backend.execute_write(request, self.received_at).await
+        self.server.backend.execute_write(request, self.context.received_at).await
     }
 
     async fn may_use_recreated_table(&self) -> bool {

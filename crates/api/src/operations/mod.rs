@@ -20,11 +20,11 @@ mod write;
 
 use crate::error::{ApiResult, ErrorKind};
 use crate::message::Request;
+use crate::request_context::RequestContext;
 use crate::{Backend, Operation, Server};
 use call::Call;
 pub(crate) use page::{MAX_PAGE_BYTES, build_hash_range, read_page};
 use std::sync::Arc;
-use tokio::time::Instant;
 use write::ActionType;
 
 /// Executes `request` and appends the response body to `output`.
@@ -32,11 +32,11 @@ pub(crate) async fn execute_operation<B: Backend>(
     server: &Server<B>,
     operation: Operation,
     request: &Request<'_>,
-    received_at: Instant,
+    context: &RequestContext,
     output: &mut Vec<u8>,
 ) -> ApiResult {
     let output_start = output.len();
-    match execute_call(Call::new(server, request, received_at), operation, output).await {
+    match execute_call(Call::new(server, request, context), operation, output).await {
         Err(error) if error.kind == ErrorKind::LegacyParameter => output.truncate(output_start),
         result => return result,
     }
@@ -44,7 +44,7 @@ pub(crate) async fn execute_operation<B: Backend>(
         let (body, error_mapping) = legacy::translate_request(operation, request.body)?;
         let body = Arc::new(body);
         let request = request.replace_body(&body);
-        let mut call = Call::new(server, &request, received_at);
+        let mut call = Call::new(server, &request, context);
         call.error_mapping = error_mapping;
         execute_call(call, operation, output).await
     })

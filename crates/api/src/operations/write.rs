@@ -206,7 +206,7 @@ impl<B: Backend> Call<'_, B> {
             }
             self.server.backend.execute_unless_withdrawn(write, deadline, disconnection).await
         };
-        let result = self.server.run_write(self.request, self.received_at, size_bytes, submit).await;
+        let result = self.server.run_write(self.request, self.context.received_at, size_bytes, submit).await;
         // A 500 promises that no try can still apply. A client that closed only its sending half reads it, and a node that
         // stops loses track of its tries.
         let is_abandoned = self.request.is_disconnected() || self.server.is_shutting_down();

@@ -91,7 +91,7 @@ pub struct InitOffer {
 
 impl AdminRequest {
     /// Returns the name of the table that the request needs.
-    pub(crate) fn get_table_name(&self) -> Option<&str> {
+    pub fn get_table_name(&self) -> Option<&str> {
         match self {
             Self::Tree { table }
             | Self::TreeSummary { table, .. }

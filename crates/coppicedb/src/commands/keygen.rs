@@ -4,7 +4,7 @@ use crate::certificates::{CertificateAuthority, VALIDITY_DAY_COUNT, parse_tls_na
 use crate::init_token::derive_init_token_path;
 use crate::runtime::read_cluster_key;
 use anyhow::{Context, Result, ensure};
-use coppicedb_api::Role;
+use coppicedb_api::{Role, TablePatterns};
 use coppicedb_rpc::ClusterKey;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,9 @@ pub struct KeygenOptions {
     /// What the access key may do: admin, read-write or read-only. Required with --access-key-only [default: admin]
     #[arg(long, env = "COPPICE_ROLE", value_name = "ROLE")]
     role: Option<Role>,
+    /// The only tables that the access key may use, in which * stands for any characters [default: all]
+    #[arg(long, env = "COPPICE_KEYGEN_TABLES", value_name = "NAME,...", requires = "access_key_only")]
+    tables: Option<TablePatterns>,
     /// Name of the access key's profile. AWS tools refuse a file in which two profiles have one name
     #[arg(long, env = "COPPICE_PROFILE", value_name = "NAME", default_value = "default")]
     #[arg(value_parser = parse_profile_name)]
@@ -120,10 +123,12 @@ fn build_credentials_file(options: &KeygenOptions) -> Result<OutputFile> {
     let key_id = hex::encode_upper(&random_bytes[..8]);
     let secret = hex::encode(&random_bytes[8..]);
     let profile = &options.profile;
-    // The role comes first, because a profile that is cut off before its role would be an admin's. The
+    let tables_line = options.tables.as_ref().map(|tables| format!("tables = {tables}\n")).unwrap_or_default();
+    // The permissions come first, because a profile that is cut off before them would have all. The
     // empty line separates it from a file without a final newline to which it is appended.
-    let text =
-        format!("\n[{profile}]\nrole = {role}\naws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n");
+    let text = format!(
+        "\n[{profile}]\nrole = {role}\n{tables_line}aws_access_key_id = COPP{key_id}\naws_secret_access_key = {secret}\n"
+    );
     Ok(OutputFile::from_secret(
         &options.credentials_file,
         text,

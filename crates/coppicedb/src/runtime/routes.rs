@@ -7,7 +7,7 @@ use super::backup::BackupHost;
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
 use crate::report::StatusWithBackup;
-use coppicedb_api::{OtherRequest, OtherResponse, Role};
+use coppicedb_api::{OtherRequest, OtherResponse, Permissions, Role};
 use coppicedb_backup::{BackupError, Request as BackupRequest};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
 use coppicedb_rpc::InitTokenDigest;
@@ -48,22 +48,70 @@ pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, reques
             .into(),
         },
         ("GET", path) if let Some(response) = console::find_file(path) => response,
-        (method, path) => match (path.strip_prefix("/admin/"), request.authentication) {
-            (None, _) => create_error_response(
-                404,
-                "the routes are POST /, /console, /health, /live, /metrics and /admin/OPERATION",
-            ),
-            (Some(_), Err(message)) => create_error_response(403, &message),
-            (Some(_), Ok(_)) if method != "POST" => create_error_response(405, "an admin request must use POST"),
-            (Some(operation), Ok(role)) => match parse_admin_request(operation, request.body) {
-                Ok((request, token_digest)) => match role.require_role(get_required_role(&request), operation) {
-                    Ok(()) if let Some(refusal) = check_init_token(shared, &request, token_digest) => refusal,
-                    Ok(()) => serve_operator(shared, backup, request).await,
-                    Err(message) => create_error_response(403, &message),
-                },
-                Err(error) => create_error_response(400, &format!("the admin request is invalid: {error}")),
-            },
-        },
+        (_, path) if let Some(operation) = path.strip_prefix("/admin/") => {
+            serve_admin_route(shared, backup, operation, &request).await.unwrap_or_else(|message| {
+                request.audit_log.log_denial(request.claimed_key_id, operation, &message);
+                create_error_response(403, &message)
+            })
+        }
+        _ => {
+            create_error_response(404, "the routes are POST /, /console, /health, /live, /metrics and /admin/OPERATION")
+        }
+    }
+}
+
+/// Fails with a message for the client if its key is invalid or lacks a permission.
+async fn serve_admin_route(
+    shared: &SharedState,
+    backup: &BackupHost<'_>,
+    operation: &str,
+    http_request: &OtherRequest<'_>,
+) -> Result<OtherResponse, String> {
+    let &OtherRequest { id, audit_log, .. } = http_request;
+    let permissions = http_request.authentication?;
+    if http_request.method != "POST" {
+        return Ok(create_error_response(405, "an admin request must use POST"));
+    }
+    let (request, token_digest) = match parse_admin_request(operation, http_request.body) {
+        Ok(parsed) => parsed,
+        Err(error) => return Ok(create_error_response(400, &format!("the admin request is invalid: {error}"))),
+    };
+    check_permissions(permissions, &request, operation)?;
+    let audit_subject = describe_change(&request);
+    if let Some(subject) = &audit_subject {
+        audit_log.log_change(&permissions.key_id, operation, subject, id);
+    }
+    let response = match check_init_token(shared, &request, token_digest) {
+        Some(refusal) => refusal,
+        None => serve_operator(shared, backup, request).await,
+    };
+    if audit_subject.is_some() && response.status != 200 {
+        audit_log.log_failure(id, &String::from_utf8_lossy(&response.body));
+    }
+    Ok(response)
+}
+
+/// A key that is limited to some tables can make only requests about one of them, and those that reveal no table.
+fn check_permissions(permissions: &Permissions, request: &OperatorRequest, operation: &str) -> Result<(), String> {
+    permissions.require_role(get_required_role(request), operation)?;
+    match request {
+        OperatorRequest::Admin(AdminRequest::Health | AdminRequest::Time) => Ok(()),
+        OperatorRequest::Admin(request) if let Some(name) = request.get_table_name() => permissions.require_table(name),
+        _ => permissions.require_all_tables(operation),
+    }
+}
+
+/// Returns the subject of `request` for the audit log, or `None` if it is not logged. A location can hold a secret, and
+/// is left out.
+fn describe_change(request: &OperatorRequest) -> Option<String> {
+    match request {
+        _ if get_required_role(request) == Role::ReadOnly => None,
+        OperatorRequest::Admin(request) => Some(format!("{request:?}")),
+        OperatorRequest::Backup(BackupRequest::SalvageStep { .. }) => None,
+        OperatorRequest::Backup(BackupRequest::Import { table, .. } | BackupRequest::Export { table, .. }) => {
+            Some(table.clone())
+        }
+        OperatorRequest::Backup(_) => Some(String::new()),
     }
 }
 

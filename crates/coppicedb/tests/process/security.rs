@@ -1,6 +1,7 @@
 //! Access keys, the cluster key and TLS.
 
 mod init_token;
+mod table_permissions;
 mod tls;
 
 use crate::client::{Client, send_get};
@@ -42,15 +43,15 @@ fn test_keygen_names_the_profile_of_an_added_key() {
 fn test_keygen_makes_no_admin_key_unless_asked() {
     let sandbox = Sandbox::new();
     sandbox.expect_failure("keygen --access-key-only", "requires --role");
-    sandbox.expect_success("keygen --access-key-only --role read-only");
+    sandbox.expect_success("keygen --access-key-only --role read-only --tables chat");
     let path = sandbox.get_path("credentials");
     let text = fs::read_to_string(&path).unwrap();
     for length in 0..=text.len() {
         fs::write(&path, &text[..length]).unwrap();
         match Credentials::load(&path) {
             Ok(credentials) => {
-                let (_, role) = credentials.find_key(&credentials.get_default_key().id).unwrap();
-                assert_eq!(role, Role::ReadOnly, "length={length}");
+                let (_, permissions) = credentials.find_key(&credentials.get_default_key().id).unwrap();
+                assert_eq!((permissions.role, permissions.tables.is_some()), (Role::ReadOnly, true), "length={length}");
             }
             Err(error) => assert!(length < text.len(), "error={error}"),
         }
