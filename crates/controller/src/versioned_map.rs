@@ -5,8 +5,8 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    AbsenceTimeouts, ClusterMap, ClusterSettings, GroupId, GroupRecord, MapEpochs, MapPosition, NodeId, NodeRecord,
-    NodeState, PeerAddress, RefusedTries, RequestDate, TableRecord,
+    AbsenceTimeouts, ClusterMap, ClusterSettings, FeedRecord, GroupId, GroupRecord, MapEpochs, MapPosition, NodeId,
+    NodeRecord, NodeState, PeerAddress, RefusedTries, RequestDate, TableRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +28,8 @@ pub(crate) enum RecordKey {
     Epoch(u64),
     StoppedProcess(NodeId),
     AbsenceTimeouts,
+    Feed(TableId),
+    FeedVersion,
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -47,6 +49,8 @@ pub(crate) enum Record {
     Epoch(u64, Option<u64>),
     StoppedProcess(NodeId, Option<u64>),
     AbsenceTimeouts(AbsenceTimeouts),
+    Feed(TableId, Option<Arc<FeedRecord>>),
+    FeedVersion(u64),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -90,6 +94,8 @@ impl Record {
             RecordKey::RefusedTries(id) => Self::RefusedTries(id, map.refused_tries.get(&id).cloned()),
             RecordKey::StoppedProcess(id) => Self::StoppedProcess(id, map.stopped_processes.get(&id).copied()),
             RecordKey::AbsenceTimeouts => Self::AbsenceTimeouts(map.absence_timeouts),
+            RecordKey::Feed(id) => Self::Feed(id, map.feeds.get_feed(id).cloned()),
+            RecordKey::FeedVersion => Self::FeedVersion(map.feeds.version),
             RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
             RecordKey::Epoch(version) => Self::Epoch(version, map.epochs.0.get(&version).copied()),
         }
@@ -104,6 +110,8 @@ impl Record {
             Self::RefusedTries(id, _) | Self::Version6RefusalDate(id, _) => RecordKey::RefusedTries(*id),
             Self::StoppedProcess(id, _) => RecordKey::StoppedProcess(*id),
             Self::AbsenceTimeouts(_) => RecordKey::AbsenceTimeouts,
+            Self::Feed(id, _) => RecordKey::Feed(*id),
+            Self::FeedVersion(_) => RecordKey::FeedVersion,
             Self::ReplicaCount(_) => RecordKey::ReplicaCount,
             Self::Epoch(version, _) => RecordKey::Epoch(*version),
         }
@@ -135,6 +143,15 @@ impl Record {
                 map.absence_timeouts = timeouts;
                 false
             }
+            Self::Feed(id, feed) => {
+                let is_tombstone = feed.is_none();
+                map.feeds.set_feed(id, feed);
+                is_tombstone
+            }
+            Self::FeedVersion(version) => {
+                map.feeds.version = version;
+                false
+            }
             Self::ReplicaCount(count) => {
                 map.replica_count = count;
                 false
@@ -150,7 +167,9 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let deleted_tables = map.deleted_tables.keys().copied().map(RecordKey::DeletedTable);
     let refused_tries = map.refused_tries.keys().copied().map(RecordKey::RefusedTries);
     let epochs = map.epochs.0.keys().copied().map(RecordKey::Epoch);
-    let table_keys = tables.chain(deleted_tables).chain(refused_tries);
+    let feeds = map.feeds.iterate_feeds().map(|feed| RecordKey::Feed(feed.id));
+    let feed_version = (map.feeds.version > 0).then_some(RecordKey::FeedVersion);
+    let table_keys = tables.chain(deleted_tables).chain(refused_tries).chain(feeds).chain(feed_version);
     let stops = map.stopped_processes.keys().copied().map(RecordKey::StoppedProcess);
     let singletons = [RecordKey::ReplicaCount, RecordKey::AbsenceTimeouts];
     nodes.chain(groups).chain(table_keys).chain(epochs).chain(stops).chain(singletons)

@@ -8,6 +8,7 @@ mod decimal;
 mod error;
 mod escrow;
 mod expression;
+mod index;
 mod item;
 mod json;
 mod key;
@@ -27,6 +28,7 @@ pub use expression::{
     CHEAP_EVALUATION_BYTES, Condition, EvaluationBudget, ExpressionBinder, ExpressionNames, ExpressionValues,
     MAX_EVALUATION_BYTES, Projection, Update,
 };
+pub use index::{IndexProjection, IndexSchema};
 pub use item::{Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
 pub use json::{parse_json, write_json_string};
 pub use key::{Direction, KeyPosition, KeyRange, POSITION_BYTES, TableId, build_key, get_hash_prefix, get_next_key};

@@ -12,8 +12,8 @@ use crate::key::{KeyRange, TableId, build_key, get_next_key, split_key};
 use crate::node::{Node, TYPE_NAMES, tag};
 use crate::value::format_scalar;
 
-const MAX_HASH_KEY_BYTES: usize = 2048;
-const MAX_SORT_KEY_BYTES: usize = 1024;
+pub(crate) const MAX_HASH_KEY_BYTES: usize = 2048;
+pub(crate) const MAX_SORT_KEY_BYTES: usize = 1024;
 
 /// The type of a key attribute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +52,7 @@ pub struct KeyAttribute {
 
 impl KeyAttribute {
     /// Returns the payload of `value` if it is valid for this attribute.
-    fn validate_value<'a>(&self, value: Node<'a>, limit_bytes: usize) -> Result<&'a [u8]> {
+    pub(crate) fn validate_value<'a>(&self, value: Node<'a>, limit_bytes: usize) -> Result<&'a [u8]> {
         let name = &self.name;
         let size_bytes = value.payload.len();
         let reason = if value.tag != self.key_type.get_tag() {

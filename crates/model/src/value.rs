@@ -26,6 +26,11 @@ impl<'a> Value<'a> {
         Self(Node { tag: tag::STRING, payload: text.as_bytes() })
     }
 
+    /// Creates a binary value.
+    pub fn from_binary(bytes: &'a [u8]) -> Self {
+        Self(Node { tag: tag::BINARY, payload: bytes })
+    }
+
     /// Returns the type descriptor, such as `S` or `BOOL`.
     pub fn get_type_name(self) -> &'static str {
         self.0.get_type_name()
@@ -34,6 +39,11 @@ impl<'a> Value<'a> {
     /// Returns the text of a string.
     pub fn as_str(self) -> Option<&'a str> {
         std::str::from_utf8(self.get_payload(tag::STRING)?).ok()
+    }
+
+    /// Returns the bytes of a binary value.
+    pub fn as_binary(self) -> Option<&'a [u8]> {
+        self.get_payload(tag::BINARY)
     }
 
     /// Returns the value of a number.

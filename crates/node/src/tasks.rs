@@ -5,6 +5,7 @@
 use crate::calls::CallOrigin;
 use crate::node::Node;
 use bytes::Bytes;
+use coppicedb_model::KeyRange;
 use coppicedb_protocol::{ClientResponse, GroupResponse, JobRequest, JobResponse, MonotonicTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -76,6 +77,18 @@ impl Node {
                 size_bytes.inspect(|&size_bytes| storage.set_task_bytes(size_bytes));
                 let limit_bytes = storage.get_reservable_cache_bytes();
                 self.respond_to_job(token, JobResponse::Memory { limit_bytes });
+            }
+            JobRequest::ListFeedQueues => {
+                let queues = self.iterate_partition_leaders().flat_map(|(group_id, _, leader)| {
+                    leader.iterate_feed_queues().map(move |feed_id| (group_id, feed_id))
+                });
+                self.respond_to_job(token, JobResponse::FeedQueues(queues.collect()));
+            }
+            JobRequest::FindOwners(keys) => {
+                let routes = self.router.get_routes();
+                let owners =
+                    keys.iter().map(|key| Some(routes.find_first_owner(&KeyRange::from_key(key), &self.map)?.0));
+                self.respond_to_job(token, JobResponse::Owners(owners.collect()));
             }
             JobRequest::ReadClock => self.respond_to_job(token, JobResponse::Clock(self.clock.get_latest())),
         }

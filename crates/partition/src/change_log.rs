@@ -4,6 +4,7 @@
 //! logs them too, because a migration carries the [`ArchiveSettings`] and is aborted when they change before its seal.
 
 use crate::layout::{CHANGE_LOG, RecordKind};
+use crate::migrated_ranges::MigratedRanges;
 use coppicedb_model::{Direction, Item, Key, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
     BACKUP_TABLE_NAME, ChangeRecord, ClusterMap, Effect, GroupStore, LogPosition, Timestamp, encode_into, take_stored,
@@ -15,7 +16,6 @@ use std::{collections::BTreeSet, time::Duration};
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
 /// A log that was archived within this time is kept on a full disk, because the next round frees it.
 const ARCHIVING_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_DEPARTURE_COUNT: usize = 16;
 /// Loaded items can take this fraction of the log's limit. The rest is for clients' writes.
 const LOAD_SHARE_DIVISOR: u64 = 4;
 
@@ -28,14 +28,6 @@ pub(crate) struct ArchiveSettings {
     pub loaded_table_ids: BTreeSet<TableId>,
 }
 
-/// A range that has migrated away.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Departure {
-    sequence: Timestamp,
-    /// Below the commit timestamp of each of its later changes.
-    resolved: Timestamp,
-}
-
 #[derive(Default, Serialize, Deserialize)]
 struct LogState {
     settings: ArchiveSettings,
@@ -44,8 +36,8 @@ struct LogState {
     end: LogPosition,
     /// The value of `end.logged_bytes` up to which no record is stored.
     freed_bytes: u64,
-    departures: Vec<Departure>,
-    departure_map_version: u64,
+    /// Only data directories up to version 8 have changed it.
+    version8_migrated_ranges: MigratedRanges,
 }
 
 pub(crate) struct ChangeLog {
@@ -100,13 +92,12 @@ impl ChangeLog {
         self.state.is_logging && size_bytes > self.max_size_bytes / LOAD_SHARE_DIVISOR
     }
 
-    pub fn get_settings(&self) -> &ArchiveSettings {
-        &self.state.settings
+    pub fn get_version8_migrated_ranges(&self) -> &MigratedRanges {
+        &self.state.version8_migrated_ranges
     }
 
-    /// Returns a version of the map that has every group to which a range has migrated.
-    pub fn get_map_version(&self, map: &ClusterMap) -> u64 {
-        self.state.departure_map_version.max(map.version)
+    pub fn get_settings(&self) -> &ArchiveSettings {
+        &self.state.settings
     }
 
     /// Returns the epoch of the backup that runs according to `map`, once for each version of the map.
@@ -194,34 +185,14 @@ impl ChangeLog {
         }
     }
 
-    /// Notes that the destination of a migration has taken over. It is also noted before a backup starts, because the
-    /// destination can answer its first mark earlier than this group.
-    pub fn record_departure(
-        &mut self,
-        store: &mut dyn GroupStore,
-        map: &ClusterMap,
-        sequence: Timestamp,
-        resolved: Timestamp,
-    ) {
-        let departures = &mut self.state.departures;
-        departures.push(Departure { sequence, resolved });
-        if departures.len() > MAX_DEPARTURE_COUNT {
-            let oldest = departures.remove(0);
-            departures[0].resolved = departures[0].resolved.min(oldest.resolved);
-        }
-        self.state.departure_map_version = self.get_map_version(map);
-        self.save(store);
-    }
-
-    /// Frees the log up to `archived`, and returns its end at `sequence` with the departures' resolved timestamp.
-    /// Returns `None` if a later position was archived.
+    /// Frees the log up to `archived`, and returns its end at `sequence`, unless a later position was archived.
     pub fn mark_end(
         &mut self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
         archived: Option<LogPosition>,
         sequence: Timestamp,
-    ) -> Option<(LogPosition, Timestamp)> {
+    ) -> Option<LogPosition> {
         let state = &mut self.state;
         let archived = archived.unwrap_or(state.archived);
         if archived.sequence < state.archived.sequence {
@@ -233,15 +204,17 @@ impl ChangeLog {
         }
         let has_advanced = archived.sequence > state.archived.sequence;
         state.archived = archived;
-        state.departures.retain(|departure| departure.sequence > archived.sequence);
         state.end.sequence = sequence;
         if has_advanced {
             self.save_archive_time(store, elapsed_ms);
         }
         self.saved_bytes = None;
         self.save(store);
-        let resolved = self.state.departures.iter().map(|departure| departure.resolved).fold(sequence, Ord::min);
-        Some((self.state.end, resolved))
+        Some(self.state.end)
+    }
+
+    pub fn get_archived_sequence(&self) -> Timestamp {
+        self.state.archived.sequence
     }
 
     /// Returns about `max_bytes` of the records above `after`, and the sequence up to which they are complete. Returns

@@ -56,6 +56,10 @@ pub struct PartitionConfig {
     pub suspension_queueing_delay: Duration,
     /// The size at which a change log drops its records, so that an unreachable archive stops no write.
     pub max_change_log_bytes: u64,
+    /// The size of a feed's queue above which the group refuses the writes and prepares of its table.
+    pub max_feed_queue_bytes: u64,
+    /// The least time for which a tombstone stays after its feed's `delivered` watermark has passed it.
+    pub tombstone_delay: Duration,
 }
 
 impl Default for PartitionConfig {
@@ -74,6 +78,8 @@ impl Default for PartitionConfig {
             max_pending_update_bytes: 32 << 20,
             suspension_queueing_delay: Duration::from_millis(10),
             max_change_log_bytes: 1 << 30,
+            max_feed_queue_bytes: 256 << 20,
+            tombstone_delay: Duration::from_secs(10),
         }
     }
 }

@@ -24,6 +24,8 @@ pub const INTENT_LOG: Column = Column(7);
 pub(crate) const REPLAY_RECORDS: Column = Column(8);
 /// Bundles of change records, by the sequence of their last record.
 pub(crate) const CHANGE_LOG: Column = Column(9);
+/// The writes of each change that a feed has yet to get, by feed id and sequence.
+pub(crate) const FEED_QUEUES: Column = Column(10);
 
 /// The first byte of a key in the metadata column.
 #[derive(Clone, Copy)]
@@ -42,6 +44,10 @@ pub(crate) enum RecordKind {
     ArchiveTime = 10,
     ChangeLog = 16,
     WriteDate = 17,
+    MigratedRanges = 24,
+    FeedVersion = 25,
+    FeedQueue = 26,
+    FeedFloor = 27,
 }
 
 impl RecordKind {

@@ -10,7 +10,7 @@ use crate::retention::RecordIndexSize;
 use crate::shape::Reshaper;
 use crate::tables::TableDropper;
 use crate::timer::{BACKGROUND_STEP_INTERVAL, PeriodicTimer};
-use coppicedb_model::{Key, KeyRange};
+use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
     AttemptId, GroupCommand, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult, LeaderContext,
     MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
@@ -76,6 +76,11 @@ impl PartitionLeader {
         self.group.migrations.get_suspension_end()
     }
 
+    /// Returns the feeds for which the group can have undelivered changes.
+    pub fn iterate_feed_queues(&self) -> impl Iterator<Item = TableId> {
+        self.group.feeds.iterate_pending_feeds()
+    }
+
     /// Drops the outcome markers of an attempt whose ledger key is committed.
     pub fn release_markers(&mut self, attempt: AttemptId) {
         self.group.intents.release_markers(attempt);
@@ -104,6 +109,8 @@ impl PartitionLeader {
         let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
         self.group.change_log.free_stopped_or_oversized_log(context.store, elapsed_ms, context.map);
         self.group.records.expire_records(context, &mut self.group.state);
+        self.group.feeds.drop_deleted_feeds(context);
+        self.group.purge_tombstones(context);
     }
 
     fn update_suspension(&mut self, context: &mut LeaderContext<'_>) {

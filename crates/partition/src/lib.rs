@@ -5,12 +5,14 @@
 
 mod change_log;
 mod config;
+mod feed;
 mod group;
 mod inspection;
 mod intents;
 mod layout;
 mod leader;
 mod loader;
+mod migrated_ranges;
 mod migration;
 mod operations;
 mod queue;

@@ -257,6 +257,10 @@ pub enum JobRequest {
     /// Takes this many bytes from the item cache for the running tasks, in place of the earlier amount. `None` changes
     /// nothing. Answered by `Memory`.
     ReserveMemory(Option<u64>),
+    /// Answered by `FeedQueues`.
+    ListFeedQueues,
+    /// Looks the keys up in the node's route cache. Answered by `Owners`.
+    FindOwners(Vec<Key>),
 }
 
 /// The answer to a [`JobRequest`].
@@ -274,4 +278,8 @@ pub enum JobResponse {
     Memory {
         limit_bytes: u64,
     },
+    /// The group and the feed of each queue with records, among the groups that the node leads.
+    FeedQueues(Vec<(GroupId, TableId)>),
+    /// The presumed owner of each key, or `None` if the node's map lacks its table.
+    Owners(Vec<Option<GroupId>>),
 }

@@ -248,19 +248,32 @@ pub enum CatalogRequest {
     FindRefusal { call: CallIdentity },
     /// Answered by `ExpiryDelay`.
     GetExpiryDelay,
+    /// Creates a feed, and begins to end its parent. Answered by the feed's hidden `Table`, whose `Delete` deletes the
+    /// feed. So does that of its source table.
+    CreateFeed { definition: crate::FeedDefinition, created_unix_ms: u64, call: CallIdentity },
+    /// Begins to end a stream without a successor. Its records stay. Answered by `Done`.
+    EndStream { feed_id: TableId, call: CallIdentity },
+    /// Reports a round in which every group had `feed_version`, and whose highest sequence was `sequence`. Answered by
+    /// `Done`.
+    CompleteFeedBarriers { feed_version: u64, sequence: Timestamp },
 }
 
 impl CatalogRequest {
     /// Returns the call of a change, or `None` for a read.
     pub fn get_call(&self) -> Option<CallIdentity> {
         match *self {
-            Self::Create { call, .. } | Self::Update { call, .. } | Self::Delete { call, .. } => Some(call),
+            Self::Create { call, .. }
+            | Self::Update { call, .. }
+            | Self::Delete { call, .. }
+            | Self::CreateFeed { call, .. }
+            | Self::EndStream { call, .. } => Some(call),
             Self::Describe { .. }
             | Self::List { .. }
             | Self::FindDeleted { .. }
             | Self::RenewDeleted { .. }
             | Self::RecordRefusal { .. }
             | Self::FindRefusal { .. }
+            | Self::CompleteFeedBarriers { .. }
             | Self::GetExpiryDelay => None,
         }
     }
@@ -289,6 +302,8 @@ pub enum CatalogResponse {
     ExpiryDelay(Duration),
     /// The writes that were refused for one table name. It is only stored.
     RefusedTries(crate::RefusedTries),
+    /// The request has succeeded, and has no result.
+    Done,
 }
 
 /// An operation that a node executes for a client.

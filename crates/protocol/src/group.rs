@@ -210,6 +210,8 @@ pub enum GroupRequest {
     Ping,
     /// Answered by `Archive`.
     Archive(Box<ArchiveRequest>),
+    /// Answered by `Feed`.
+    Feed(Box<crate::FeedRequest>),
     /// Starts a task on the receiving node, unless it knows `task_id`. Answered by `Done` while the task runs, and then
     /// by `Internal` with its result.
     PollTask { task_id: u64, payload: Bytes },
@@ -303,6 +305,7 @@ pub enum GroupResponse {
     Command(Result<String, String>),
     Inspection(Inspection),
     Archive(Box<ArchiveResponse>),
+    Feed(Box<crate::FeedResponse>),
     Internal(Bytes),
     /// `cursor` selects the next page, if there is one.
     RetriedWrites {

@@ -154,6 +154,10 @@ pub struct PartitionCounters {
     pub oversized_handoff_count: u64,
     /// The monotonic time from the prepare of each intent, in whichever group, to its commit or release here.
     pub intent_lifetimes: crate::DurationHistogram,
+    /// Values for feeds that were duplicates, or were overtaken by a higher version.
+    pub obsolete_feed_value_count: u64,
+    /// Tombstones that were removed from feeds.
+    pub purged_tombstone_count: u64,
 }
 
 /// Selects what an [`Inspection`] lists.

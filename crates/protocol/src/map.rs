@@ -216,6 +216,8 @@ pub struct ClusterMap {
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// All tables, the ledger included.
     pub tables: BTreeMap<TableId, Arc<TableRecord>>,
+    /// The indexes and streams, whose hidden tables are among `tables`.
+    pub feeds: crate::FeedCatalog,
     /// The names of the tables that were deleted so recently that an SDK may still retry a write to them.
     pub deleted_tables: BTreeMap<TableId, Arc<str>>,
     /// The writes that were refused shortly before each of these tables got its name.

@@ -35,6 +35,8 @@ pub enum Limit {
     MigrationWait,
     /// The items that a group has yet to log for its prepared updates.
     PendingUpdates,
+    /// The changes that a group has yet to deliver to one index or stream of the table.
+    FeedBacklog,
 }
 
 impl Limit {
@@ -55,6 +57,7 @@ impl Limit {
             Self::NewTableWrites => "new_table_write_count",
             Self::MigrationWait => "migration_wait_ms",
             Self::PendingUpdates => "pending_update_bytes",
+            Self::FeedBacklog => "feed_backlog_bytes",
         }
     }
 }

@@ -14,7 +14,7 @@ pub struct Column(pub u8);
 
 impl Column {
     /// The number of columns.
-    pub const COUNT: u8 = 10;
+    pub const COUNT: u8 = 11;
 }
 
 /// A change to a group's store. With `&[u8]` for `K` and `V`, it borrows its keys and value from a log entry.

@@ -10,6 +10,13 @@ use crate::{
 /// The name of the ledger in admin requests.
 pub const LEDGER_TABLE_NAME: &str = "system:ledger";
 
+const FEED_NAME_PREFIX: &str = "system:feed:";
+
+/// Returns the name of the hidden table of a feed.
+pub fn format_feed_table_name(feed_id: coppicedb_model::TableId) -> String {
+    format!("{FEED_NAME_PREFIX}{}", feed_id.0)
+}
+
 /// What a table holds. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TableKind {
@@ -23,6 +30,8 @@ pub enum TableKind {
     Jobs,
     /// A job's intermediate data, which is deleted with the job and never published.
     Staging,
+    /// An index or a generation of a stream, which is derived from a user table. It is never archived or salvaged.
+    Feed,
 }
 
 impl TableKind {
@@ -96,6 +105,7 @@ impl TableRecord {
             BACKUP_TABLE_NAME => TableKind::RestorePoints,
             JOB_TABLE_NAME => TableKind::Jobs,
             name if is_valid_table_name(name) => TableKind::User,
+            name if name.starts_with(FEED_NAME_PREFIX) => TableKind::Feed,
             _ => TableKind::Staging,
         }
     }
@@ -147,6 +157,7 @@ mod tests {
             ("system:ledger", TableKind::Ledger, TableState::Active, None, "system:ledger"),
             ("system:backup", TableKind::RestorePoints, TableState::Active, None, "system:backup"),
             ("system:jobs", TableKind::Jobs, TableState::Active, None, "system:jobs"),
+            ("system:feed:9", TableKind::Feed, TableState::Active, None, "system:feed:9"),
             ("system:load:7:inventory", TableKind::User, TableState::Loading, Some(7), "inventory"),
             ("system:load:7:reserved", TableKind::User, TableState::Loading, Some(7), "reserved"),
             ("system:load:7:reserved:reserved", TableKind::User, TableState::Reserved, Some(7), "reserved"),

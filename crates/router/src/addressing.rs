@@ -84,6 +84,7 @@ impl Resolver<'_> {
                 targets.extend(keys.iter().map(resolve_key));
             }
             GroupRequest::Archive(request) => targets.extend(request.get_key().map(|key| self.resolve_client_key(key))),
+            GroupRequest::Feed(request) => targets.extend(request.get_key().map(|key| self.resolve_client_key(key))),
             GroupRequest::Decide { ledger_key, .. } => targets.push(resolve_key(ledger_key)),
             GroupRequest::Validate { .. }
             | GroupRequest::OtherVotes { .. }

@@ -7,6 +7,7 @@ mod backup;
 mod campaign;
 mod client;
 mod faults;
+mod feeds;
 mod latent_damage;
 mod old_copies;
 mod operator;

@@ -76,6 +76,8 @@ pub(crate) struct Profile {
     pub has_small_queues: bool,
     /// A backup runs, and restores from it are checked.
     pub has_backup: bool,
+    /// Indexes and streams are created, deleted and checked.
+    pub has_feeds: bool,
     pub settings: ClusterSettings,
     pub partition: PartitionConfig,
     pub replica: ReplicaConfig,
@@ -133,6 +135,7 @@ impl Profile {
             },
             faults,
             has_backup: rng.clone().u64(..).is_multiple_of(6),
+            has_feeds: rng.clone().u64(..) % 5 < 2,
             gateway_only_count: [0, 0, 0, 0, 0, 0, 1, MAX_GATEWAY_ONLY_COUNT][rng.clone().usize(..8)],
         }
     }
@@ -179,6 +182,8 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_pending_update_bytes: PartitionConfig::default().max_pending_update_bytes,
         suspension_queueing_delay: Duration::ZERO,
         max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
+        max_feed_queue_bytes: if has_small_queues { 5_000 } else { defaults.max_feed_queue_bytes },
+        tombstone_delay: choose_duration(&mut rng.clone(), 10.0..1e3),
     }
 }
 

@@ -10,6 +10,7 @@ use futures::future::{OptionFuture, select, try_join, try_join_all, try_join5};
 
 use crate::backup::BackupCheck;
 use crate::faults::inject_faults;
+use crate::feeds::FeedCheck;
 use crate::operator::POLL_INTERVAL;
 use crate::simulation::Simulation;
 use crate::workloads::Workloads;
@@ -50,8 +51,14 @@ async fn run_phases(simulation: &Simulation) -> Result<()> {
     let backup_traffic = async { OptionFuture::from(backup.as_ref().map(BackupCheck::run_traffic)).await.transpose() };
     let traffic =
         try_join5(recovery, workloads.run_traffic(), backup_traffic, operators, simulation.monitor_ownership());
-    simulation.run_phase("recovery", duration + PHASE_TIMEOUT, traffic).await?;
+    let feed_check = simulation.profile.has_feeds.then(|| FeedCheck::new(simulation, &workloads.table_ids));
+    let feed_traffic = async { OptionFuture::from(feed_check.as_ref().map(FeedCheck::run_traffic)).await.transpose() };
+    let (_, feeds) =
+        simulation.run_phase("recovery", duration + PHASE_TIMEOUT, try_join(traffic, feed_traffic)).await?;
     simulation.run_phase("resolution", RESOLUTION_TIMEOUT, simulation.wait_until_resolved()).await?;
+    if let Some((feed_check, feeds)) = feed_check.as_ref().zip(feeds) {
+        simulation.run_phase("feeds", PHASE_TIMEOUT, feed_check.verify_feeds(feeds)).await?;
+    }
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
     if let Some(backup) = backup {
         simulation.run_phase("restores", 3 * PHASE_TIMEOUT, backup.verify_restores()).await?;

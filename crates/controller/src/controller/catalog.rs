@@ -118,6 +118,18 @@ impl Controller {
                     TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings };
                 self.create_table(context, table)
             }
+            CatalogRequest::CreateFeed { definition, created_unix_ms, .. } => {
+                let Some(root_group_id) = self.choose_root_group() else {
+                    return context.reply_now(request_id, Err(GroupError::NotReady));
+                };
+                let result = self.create_feed(context, definition, root_group_id, created_unix_ms);
+                result.map_or_else(|refusal| refusal, CatalogResponse::Table)
+            }
+            CatalogRequest::EndStream { feed_id, .. } => self.end_stream(context, feed_id),
+            CatalogRequest::CompleteFeedBarriers { feed_version, sequence } => {
+                self.complete_feed_barriers(context, feed_version, sequence);
+                CatalogResponse::Done
+            }
             CatalogRequest::Describe { name } => {
                 self.find_table(&name).map_or(CatalogResponse::NotFound, CatalogResponse::Table)
             }
@@ -174,8 +186,11 @@ impl Controller {
         }
     }
 
-    fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
+    pub(super) fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
         self.has_changed |= self.state.has_pending_changes();
+        if table.is_deleting {
+            self.delete_feeds(table.id);
+        }
         self.publish_refusal_date(context.store, &table);
         let table = self.state.put_table(table);
         self.state.write_version(context);
@@ -189,14 +204,31 @@ impl Controller {
             - [BACKUP_TABLE_NAME, JOB_TABLE_NAME].iter().filter(|name| table_ids.contains_key(**name)).count()
     }
 
+    pub(super) fn check_table_count(&self) -> Result<(), CatalogResponse> {
+        if self.count_limited_tables() < MAX_TABLE_COUNT {
+            return Ok(());
+        }
+        Err(CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables")))
+    }
+
+    pub(super) fn check_catalog_growth(&self, growth_bytes: usize) -> Result<(), CatalogResponse> {
+        let map = self.state.get_map();
+        let feed_bytes: usize = map.feeds.iterate_feeds().map(get_encoded_bytes).sum();
+        match get_encoded_bytes(&map.tables) + feed_bytes + growth_bytes {
+            ..=MAX_CATALOG_BYTES => Ok(()),
+            catalog_bytes => Err(CatalogResponse::Invalid(format!(
+                "all tables with their tags would have size_bytes={catalog_bytes}, above the limit of {MAX_CATALOG_BYTES}"
+            ))),
+        }
+    }
+
     fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
-        match self.find_table(&table.name) {
-            Some(_) => CatalogResponse::InUse,
-            None if self.find_reserved_table(&table.name).is_some() => CatalogResponse::InUse,
-            None if !table.get_kind().is_backup_state() && self.count_limited_tables() >= MAX_TABLE_COUNT => {
-                CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables"))
-            }
-            None => self.write_table_if_it_fits(context, table),
+        if self.find_table(&table.name).is_some() || self.find_reserved_table(&table.name).is_some() {
+            return CatalogResponse::InUse;
+        }
+        match self.check_table_count() {
+            Err(refusal) if !table.get_kind().is_backup_state() => refusal,
+            _ => self.write_table_if_it_fits(context, table),
         }
     }
 
@@ -206,13 +238,11 @@ impl Controller {
         let growth_bytes = get_encoded_bytes(&table).saturating_sub(tables.get(&table.id).map_or(0, get_encoded_bytes));
         let is_fixed_system_table =
             matches!(table.get_kind(), TableKind::Ledger | TableKind::RestorePoints | TableKind::Jobs);
-        if growth_bytes > 0 && !is_fixed_system_table {
-            let catalog_bytes = get_encoded_bytes(tables) + growth_bytes;
-            if catalog_bytes > MAX_CATALOG_BYTES {
-                return CatalogResponse::Invalid(format!(
-                    "all tables with their tags would have size_bytes={catalog_bytes}, above the limit of {MAX_CATALOG_BYTES}"
-                ));
-            }
+        if growth_bytes > 0
+            && !is_fixed_system_table
+            && let Err(refusal) = self.check_catalog_growth(growth_bytes)
+        {
+            return refusal;
         }
         CatalogResponse::Table(self.write_table(context, table))
     }

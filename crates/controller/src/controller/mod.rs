@@ -5,6 +5,7 @@
 
 mod call_records;
 mod catalog;
+mod feeds;
 mod membership;
 mod publication;
 mod refused_writes;

@@ -89,6 +89,10 @@ impl ApiThread {
         spawn_local(async move { task_server.record_polls().await });
         let mut background_tasks = JoinSet::new();
         if is_last_thread {
+            let feed_server = Rc::clone(&server);
+            background_tasks.spawn_local(async move {
+                coppicedb_feed::run_node(feed_server.get_backend(), Default::default()).await
+            });
             let server = Rc::clone(&server);
             background_tasks
                 .spawn_local(async move { coppicedb_backup::run_node(&BackupHost(server.get_backend())).await });

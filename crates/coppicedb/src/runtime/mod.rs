@@ -20,6 +20,7 @@ mod balancer;
 mod console;
 mod core_loop;
 mod data_directory;
+mod feeds;
 mod job_queue;
 mod keys;
 mod mailbox;

@@ -3,8 +3,26 @@
 use super::Group;
 use crate::change_log::ArchiveSettings;
 use crate::migration::MigrationSource;
-use coppicedb_model::{Change, Key, TableId, WriteKind};
-use coppicedb_protocol::{ArchivedToken, ChangeRecord, LeaderContext, Prepare, Timestamp, Vote};
+use coppicedb_model::{Change, Item, Key, TableId, WriteKind};
+use coppicedb_protocol::{
+    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, FeedWrites, GroupError, LeaderContext, Limit,
+    Overload, Prepare, Timestamp, Vote,
+};
+
+/// Backfills and loads can fill this fraction of a feed's queue. The rest is for clients' writes.
+const BULK_SHARE_DIVISOR: u64 = 4;
+
+/// An action that has just been applied to an item.
+pub(crate) struct AppliedChange<'a> {
+    pub(crate) key: &'a Key,
+    pub(crate) kind: &'a WriteKind,
+    /// It can be omitted unless a feed gets the changes of `key`.
+    pub(crate) old_item: Option<&'a Item>,
+    pub(crate) change: &'a Change,
+    /// The commit timestamp. A loaded item has none.
+    pub(crate) timestamp: Option<Timestamp>,
+    pub(crate) attempt: Option<AttemptId>,
+}
 
 impl Group {
     /// Starts to log changes if the map shows a new backup. It precedes the first write under each map.
@@ -21,22 +39,74 @@ impl Group {
         }
     }
 
-    /// Records that `kind`, with the commit timestamp `timestamp`, has made `change`.
-    pub(crate) fn log_change(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        key: &Key,
-        timestamp: Timestamp,
-        kind: &WriteKind,
-        change: &Change,
-    ) {
-        let is_job_state =
-            || context.map.tables.get(&TableId::from_key(key)).is_some_and(|t| t.get_kind().is_backup_state());
-        if self.change_log.is_logging() && !matches!(change, Change::Keep) && !is_job_state() {
-            let result = if let Change::Put(item) = change { Some(item) } else { None };
-            let sequence = self.state.issue_timestamp(context);
+    /// The only capture of an item's change. The backup and all feeds get it with one sequence.
+    pub(crate) fn log_change(&mut self, context: &mut LeaderContext<'_>, applied: AppliedChange<'_>) {
+        let AppliedChange { key, kind, old_item, change, timestamp, attempt } = applied;
+        let map = context.map;
+        let find_table = || map.tables.get(&TableId::from_key(key));
+        let is_archived =
+            self.change_log.is_logging() && !find_table().is_some_and(|table| table.get_kind().is_backup_state());
+        let captured_table = map.feeds.is_captured_key(key).then(find_table).flatten();
+        if !(is_archived || captured_table.is_some()) || matches!(change, Change::Keep) {
+            return;
+        }
+        let iterate_feeds = || map.feeds.iterate_table_feeds(TableId::from_key(key));
+        // A slow clock would otherwise give the change a sequence that only an ended stream shows.
+        if let Some(end_sequence) = iterate_feeds().filter_map(|feed| feed.get_end_sequence()).max() {
+            self.state.raise_high_water(context, end_sequence);
+        }
+        let sequence = self.state.issue_timestamp(context);
+        let result = if let Change::Put(item) = change { Some(item) } else { None };
+        if is_archived {
+            // Every restore point that has the name of a loaded table has all its items, whatever its timestamp is.
+            let timestamp = timestamp.unwrap_or_default();
             self.change_log.append_change(context.store, sequence, timestamp, key, kind, result);
         }
+        if let Some(table) = captured_table {
+            let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), attempt);
+            for feed in iterate_feeds().filter(|feed| feed.get_end_sequence().is_none()) {
+                let writes = feed.derive_writes(&table.key_schema, origin, key, old_item, result);
+                self.enqueue_feed_writes(context, feed.id, sequence, &writes);
+            }
+        }
+    }
+
+    pub(crate) fn build_origin(
+        &self,
+        context: &LeaderContext<'_>,
+        sequence: Timestamp,
+        timestamp: Timestamp,
+        attempt: Option<AttemptId>,
+    ) -> ChangeOrigin {
+        let unix_ms = context.clock.get_wall_time().as_millis() as u64;
+        ChangeOrigin { group_id: self.id, sequence, timestamp, attempt, unix_ms }
+    }
+
+    pub(crate) fn enqueue_feed_writes(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        feed_id: TableId,
+        sequence: Timestamp,
+        writes: &FeedWrites,
+    ) {
+        self.feeds.raise_version(context.store, context.map.feeds.version);
+        if !writes.is_empty() {
+            self.feeds.open_queue(feed_id).append_record(context.store, sequence, writes);
+        }
+    }
+
+    /// Refuses a write or a prepare of `key` while a feed of its table is too far behind.
+    pub(crate) fn check_feed_backlog(&self, map: &ClusterMap, key: &[u8]) -> Result<(), GroupError> {
+        let (size_bytes, max_bytes) = (self.feeds.measure_backlog(map, key), self.config.max_feed_queue_bytes);
+        if size_bytes <= max_bytes {
+            return Ok(());
+        }
+        Err(GroupError::Overloaded(Overload::new(Limit::FeedBacklog, Some(self.id), size_bytes, max_bytes)))
+    }
+
+    /// Returns whether a backfill or a load of `key` must wait for the feeds of its table.
+    pub(crate) fn is_bulk_load_throttled(&self, map: &ClusterMap, key: &[u8]) -> bool {
+        self.feeds.measure_backlog(map, key) > self.config.max_feed_queue_bytes / BULK_SHARE_DIVISOR
     }
 
     /// Records that `ledger_key` has been committed with the commit timestamp `timestamp`.

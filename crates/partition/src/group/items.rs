@@ -2,9 +2,11 @@
 
 use super::Group;
 use crate::layout::ITEMS;
+use crate::operations::BlockReason;
 use crate::tree::{Leaf, Usage};
-use coppicedb_model::{Change, Item, Key, WriteKind};
-use coppicedb_protocol::{Effect, GroupStore, ItemWrite, LeaderContext, LogIndex, ReadVersion};
+use bytes::Bytes;
+use coppicedb_model::{Change, Direction, Item, Key, KeyRange, WriteKind};
+use coppicedb_protocol::{Effect, GroupStore, ItemWrite, LeaderContext, LogIndex, ReadVersion, ScanRequest};
 
 /// A leaf's record is stored again when its size has changed by this fraction of the limit.
 const UNSAVED_SIZE_DIVISOR: u64 = 64;
@@ -13,7 +15,35 @@ pub(crate) fn read_item(store: &mut dyn GroupStore, key: &[u8]) -> Option<Item> 
     store.get(ITEMS, key).map(Item::from_encoded)
 }
 
+/// Returns a forward scan of the first `size_bytes` of `range`.
+pub(crate) fn build_scan(range: KeyRange, size_bytes: usize) -> ScanRequest {
+    ScanRequest { range, direction: Direction::Forward, max_item_count: u32::MAX, max_size_bytes: size_bytes as u32 }
+}
+
 impl Group {
+    /// Returns the end of a page at the start of `range`, and its items. It neither waits for intents nor adds heat.
+    pub(crate) fn read_stored_page(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        range: &KeyRange,
+    ) -> Result<(Key, Vec<(Key, Item)>), BlockReason> {
+        let max_bytes = self.config.chunk_size_bytes;
+        let range = self.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
+        let mut items = Vec::new();
+        let mut size_bytes = 0;
+        let mut next_key = None;
+        let pause_key = context.store.scan_step(ITEMS, &range, Direction::Forward, &mut |key, value| {
+            if size_bytes >= max_bytes {
+                next_key = Some(Key::copy_from_slice(key));
+                return false;
+            }
+            size_bytes += key.len() + value.len();
+            items.push((Key::copy_from_slice(key), Item::from_encoded(Bytes::copy_from_slice(value))));
+            true
+        });
+        Ok((next_key.or(pause_key).unwrap_or(range.end), items))
+    }
+
     /// Logs `change` of the owned item `key`, whose previous value is `current`.
     pub(crate) fn apply_change(
         &mut self,

@@ -1,15 +1,19 @@
 //! The data of a group as its leader holds it in memory, and the operations that keep its parts consistent.
 
 mod capture;
+mod feed_values;
 mod items;
 mod ownership;
 
-pub(crate) use items::read_item;
+pub(crate) use capture::AppliedChange;
+pub(crate) use items::{build_scan, read_item};
 pub(crate) use ownership::Purpose;
 
 use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
+use crate::feed::Feeds;
 use crate::intents::Intents;
+use crate::migrated_ranges::MigratedRanges;
 use crate::migration::Migrations;
 use crate::retention::RetainedRecords;
 use crate::shape::SizeSplitter;
@@ -32,6 +36,8 @@ pub(crate) struct Group {
     pub(crate) size_splitter: SizeSplitter,
     pub(crate) migrations: Migrations,
     pub(crate) change_log: ChangeLog,
+    pub(crate) migrated_ranges: MigratedRanges,
+    pub(crate) feeds: Feeds,
 }
 
 impl Group {
@@ -44,6 +50,7 @@ impl Group {
         intents: Intents,
     ) -> Self {
         tree.publish_missing_routes(context);
+        let change_log = ChangeLog::load(context.store, config.max_change_log_bytes);
         Self {
             id,
             state: GroupState::load(context),
@@ -54,7 +61,9 @@ impl Group {
             records: RetainedRecords::load(context.store, &config, context.now),
             size_splitter: SizeSplitter::default(),
             migrations: Migrations::load(context.store, context.now),
-            change_log: ChangeLog::load(context.store, config.max_change_log_bytes),
+            migrated_ranges: MigratedRanges::load(context.store, change_log.get_version8_migrated_ranges()),
+            change_log,
+            feeds: Feeds::load(context.store),
             config,
         }
     }

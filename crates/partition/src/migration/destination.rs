@@ -5,7 +5,7 @@ use super::messages::{Chunk, Handoff, MigrationId, Reply, Step};
 use crate::intents::clock::IntentClock;
 use crate::layout::{ITEMS, RecordKind};
 use crate::shape::Traffic;
-use coppicedb_model::{KeyRange, TableId};
+use coppicedb_model::{Item, KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, Route, encode};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -124,6 +124,11 @@ impl MigrationDestination<'_> {
 
     fn apply_chunk(&mut self, context: &mut LeaderContext<'_>, chunk: Chunk) {
         for (key, value) in chunk.items {
+            if let Some(value) =
+                value.as_ref().filter(|_| context.map.feeds.get_feed(TableId::from_key(&key)).is_some())
+            {
+                self.group.list_if_tombstone(&key, &Item::from_encoded(value.clone()));
+            }
             context.store.write(match value {
                 Some(value) => Effect::Put { column: ITEMS, key, value },
                 None => Effect::Delete { column: ITEMS, key },
@@ -151,11 +156,16 @@ impl MigrationDestination<'_> {
         if incoming.is_some_and(|incoming| incoming.record.next_sequence != handoff.last_chunk.sequence) {
             return Reply::Busy;
         }
+        // With the handoff's feed version and an older map, the group would refuse the requests for all its keys.
+        if context.map.version < handoff.feeds.feed_version {
+            return Reply::Busy;
+        }
         let source_clock = incoming.and_then(|incoming| incoming.source_clock);
         if let Some(IncomingRecord { range, .. }) = self.remove_incoming(context.store, id) {
             self.apply_chunk(context, handoff.last_chunk);
             self.group.state.raise_high_water(context, handoff.high_water);
             self.group.state.raise_attempt_floor(context, handoff.attempt_floor);
+            self.group.feeds.apply_handoff(context.store, TableId::from_key(&range.start), handoff.feeds);
             self.group.tree.remove_departures(context.store, &range);
             let generation = handoff.leaves.iter().map(|leaf| leaf.record.generation).max().unwrap_or_default();
             for mut leaf in handoff.leaves {

@@ -1,6 +1,7 @@
 //! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
 
 use crate::change_log::ArchiveSettings;
+use crate::feed::FeedHandoff;
 use crate::intents::IntentRecord;
 use crate::intents::clock::IntentTime;
 use crate::retention::RecordBatch;
@@ -45,6 +46,8 @@ pub(super) struct Handoff {
     pub(super) attempt_floor: Timestamp,
     /// When each of `intents` was prepared, by the source's clock. A record of format version 3 ends before this field.
     pub(super) prepare_times: Vec<IntentTime>,
+    /// A record of a format version up to 8 ends before this field.
+    pub(super) feeds: FeedHandoff,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -23,10 +23,12 @@ pub(crate) use suspension::SuspensionEvent;
 
 use crate::change_log::ChangeLog;
 use crate::config::PartitionConfig;
+use crate::feed::Feeds;
 use crate::group::Group;
 use crate::intents::clock::{IntentClock, IntentTime};
 use crate::intents::{IntentRecord, Intents};
 use crate::layout::RecordKind;
+use crate::migrated_ranges::MigratedRanges;
 use crate::retention::RetainedRecords;
 use crate::state::GroupState;
 use crate::tree::Tree;
@@ -210,13 +212,16 @@ pub(crate) struct MigrationSource<'a> {
     tree: &'a mut Tree,
     intents: &'a mut Intents,
     records: &'a mut RetainedRecords,
-    change_log: &'a mut ChangeLog,
+    change_log: &'a ChangeLog,
+    migrated_ranges: &'a mut MigratedRanges,
+    feeds: &'a Feeds,
 }
 
 impl<'a> MigrationSource<'a> {
     pub(crate) fn new(group: &'a mut Group) -> Self {
-        let Group { id, config, migrations, state, tree, intents, records, change_log, .. } = group;
-        Self { group_id: *id, config, migrations, state, tree, intents, records, change_log }
+        let Group { id, config, migrations, state, tree, intents, records, change_log, migrated_ranges, feeds, .. } =
+            group;
+        Self { group_id: *id, config, migrations, state, tree, intents, records, change_log, migrated_ranges, feeds }
     }
 }
 

@@ -5,7 +5,7 @@
 use super::MigrationSource;
 use super::messages::{Chunk, Handoff, MigrationId, MovedLeaf};
 use crate::layout::{METADATA, RecordKind};
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_model::{Direction, KeyRange, TableId};
 use coppicedb_protocol::{GroupStore, LeaderContext, Route, Timestamp, decode_stored, encode, get_encoded_bytes};
 use serde::{Deserialize, Serialize};
 
@@ -18,12 +18,12 @@ pub(super) struct SealedRecord {
 }
 
 pub(super) fn load_sealed_records(store: &mut dyn GroupStore) -> Vec<SealedRecord> {
-    // It completes a record of format version 3 with empty `prepare_times`. After a newer record, it is not read.
-    const EMPTY_LIST: [u8; 1] = [0];
+    // Completes a record of version 3 with empty `prepare_times`, and one up to version 8 with default `feeds`.
+    const EMPTY_FIELDS: [u8; 3] = [0; 3];
     let mut records = Vec::new();
     let range = KeyRange::from_prefix(&RecordKind::OutgoingMigration.build_key(&[]));
     store.scan(METADATA, &range, Direction::Forward, &mut |_, value| {
-        records.push(decode_stored(&[value, &EMPTY_LIST].concat()));
+        records.push(decode_stored(&[value, &EMPTY_FIELDS].concat()));
         true
     });
     records
@@ -62,7 +62,9 @@ impl MigrationSource<'_> {
             high_water: context.clock.get_latest(),
             attempt_floor: self.state.get_attempt_floor().max(floor),
             prepare_times,
+            feeds: self.feeds.build_handoff(context.map, TableId::from_key(&route.range.start)),
         };
+        self.migrated_ranges.save_map_version(context.store, context.map);
         self.intents.get_clock().save(context.store, context.now);
         self.tree.add_departure(context.store, route.clone());
         let record = SealedRecord { id, route, handoff };
@@ -86,5 +88,16 @@ mod tests {
         let record = load_sealed_records(&mut store).pop().unwrap();
         assert_eq!((record.id, record.route, record.handoff.attempt_floor), (id, route, Timestamp(7)));
         assert_eq!(record.handoff.prepare_times, []);
+    }
+
+    #[test]
+    fn test_sealed_record_of_format_version_8_is_loaded() {
+        let mut store = MemoryGroupStore::default();
+        let id = MigrationId { source: GroupId(1), term: 2, ordinal: 3 };
+        let route = Route { range: KeyRange::ALL, group_id: GroupId(4), generation: 5 };
+        let handoff = (Chunk::default(), Vec::<()>::new(), Vec::<()>::new(), Timestamp(6), Timestamp(7), vec![8_i64]);
+        RecordKind::OutgoingMigration.put_record(&mut store, &encode(&id), &(id, &route, handoff));
+        let handoff = load_sealed_records(&mut store).pop().unwrap().handoff;
+        assert_eq!((handoff.prepare_times.len(), handoff.feeds), (1, Default::default()));
     }
 }

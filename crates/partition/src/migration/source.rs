@@ -271,7 +271,7 @@ impl MigrationSource<'_> {
                 let range = outgoing.range.clone();
                 let resolved = outgoing.get_resolved_bound().expect("a sealed migration keeps its handoff");
                 let sequence = self.state.issue_timestamp(context);
-                self.change_log.record_departure(context.store, context.map, sequence, resolved);
+                self.migrated_ranges.record_takeover(context.store, context.map, sequence, resolved);
                 self.migrations.outgoing.remove(&id);
                 RecordKind::OutgoingMigration.delete_record(context.store, &encode(&id));
                 context.store.write(Effect::DeleteRange { column: ITEMS, range: range.clone() });

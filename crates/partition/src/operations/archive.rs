@@ -3,25 +3,20 @@
 use super::pause::WritePause;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
-use crate::group::Group;
+use crate::group::{AppliedChange, Group, build_scan};
 use crate::intents::IntentState;
 use crate::layout::{CHANGE_LOG, ITEMS, LEDGER_RECORDS};
 use crate::migration::MigrationSource;
 use crate::queue::Queues;
 use crate::retention::build_token_range;
-use bytes::Bytes;
-use coppicedb_model::{Change, Direction, Item, Key, KeyPosition, KeyRange, TableId, WriteKind};
+use coppicedb_model::{Change, Item, Key, KeyPosition, KeyRange, TableId, WriteKind};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, ArchivedToken, Barrier, BasePage, GroupError, GroupId, GroupResponse, GroupStore,
-    LeaderContext, LogMark, LogPosition, RequestId, ScanRequest, Timestamp,
+    LeaderContext, LogMark, LogPosition, RequestId, Timestamp,
 };
 
 /// The caller repeats the request after a backoff.
-const RETRY_LATER: BlockReason = BlockReason::Refusal(GroupError::Contended);
-
-fn build_scan(range: KeyRange, size_bytes: usize) -> ScanRequest {
-    ScanRequest { range, direction: Direction::Forward, max_item_count: u32::MAX, max_size_bytes: size_bytes as u32 }
-}
+pub(super) const RETRY_LATER: BlockReason = BlockReason::Refusal(GroupError::Contended);
 
 fn reply_at_once(response: ArchiveResponse) -> TryResult {
     Ok((GroupResponse::Archive(Box::new(response)), Barrier::default()))
@@ -101,7 +96,7 @@ impl<'a> Archiver<'a> {
             ArchiveRequest::FinishLoad(table_ids) => {
                 let loaded_table_ids = table_ids.iter().copied().collect();
                 self.group.adopt_archive_settings(context, ArchiveSettings { epoch: None, loaded_table_ids });
-                Some(ArchiveResponse::Done { map_version: self.group.change_log.get_map_version(context.map) })
+                Some(ArchiveResponse::Done { map_version: self.group.migrated_ranges.get_map_version(context.map) })
             }
             ArchiveRequest::Ping => Some(ArchiveResponse::Done { map_version: context.map.version }),
             ArchiveRequest::Publish { .. } | ArchiveRequest::ConfirmTables { .. } => None,
@@ -132,7 +127,7 @@ impl<'a> Archiver<'a> {
         self.group.state.raise_high_water(context, timestamp);
         self.pause.has_id(pause_id).then(|| {
             self.pause.end_pause(self.queues, context.now);
-            ArchiveResponse::Done { map_version: self.group.change_log.get_map_version(context.map) }
+            ArchiveResponse::Done { map_version: self.group.migrated_ranges.get_map_version(context.map) }
         })
     }
 
@@ -154,13 +149,15 @@ impl<'a> Archiver<'a> {
         }
         let sequence = self.group.state.issue_timestamp(context);
         let elapsed_ms = self.group.state.get_elapsed_ms(context.now);
-        let (end, resolved) = self.group.change_log.mark_end(context.store, elapsed_ms, archived, sequence)?;
+        let end = self.group.change_log.mark_end(context.store, elapsed_ms, archived, sequence)?;
+        let archived_sequence = self.group.change_log.get_archived_sequence();
+        let resolved = self.group.migrated_ranges.iterate_bounds_after(archived_sequence).fold(sequence, Ord::min);
         let resolved =
             self.group.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
         Some(LogMark {
             end,
             resolved: self.group.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
-            map_version: self.group.change_log.get_map_version(context.map),
+            map_version: self.group.migrated_ranges.get_map_version(context.map),
             loaded_table_ids: self.group.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
             is_backlogged: self.group.change_log.is_backlogged(),
         })
@@ -179,21 +176,8 @@ impl<'a> Archiver<'a> {
         if self.group.intents.iter().any(|intent| matches!(intent.record.state, IntentState::OrderedPut { .. })) {
             return Err(RETRY_LATER);
         }
-        let max_bytes = self.group.config.chunk_size_bytes;
-        let mut range = self.group.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
-        let mut items = Vec::new();
-        let mut size_bytes = 0;
-        let mut next_key = None;
-        let pause_key = context.store.scan_step(ITEMS, &range, Direction::Forward, &mut |key, value| {
-            if size_bytes >= max_bytes {
-                next_key = Some(Key::copy_from_slice(key));
-                return false;
-            }
-            size_bytes += key.len() + value.len();
-            items.push((Key::copy_from_slice(key), Item::from_encoded(Bytes::copy_from_slice(value))));
-            true
-        });
-        range.end = next_key.or(pause_key).unwrap_or(range.end);
+        let (end, items) = self.group.read_stored_page(context, range)?;
+        let range = KeyRange { start: range.start.clone(), end };
         Ok(Some(BasePage { range, sequence: self.group.state.issue_timestamp(context), items }))
     }
 
@@ -206,7 +190,10 @@ impl<'a> Archiver<'a> {
         if items.first().is_none_or(|(key, _)| loaded_table_ids.contains(&TableId::from_key(key))) {
             return Ok(None);
         }
-        if context.is_storage_saturated || self.group.change_log.is_backlogged() {
+        if context.is_storage_saturated
+            || self.group.change_log.is_backlogged()
+            || self.group.is_bulk_load_throttled(context.map, &items[0].0)
+        {
             return Err(RETRY_LATER);
         }
         let item_count = items.iter().take_while(|(key, _)| self.group.tree.leaves.get(key).is_some()).count();
@@ -215,8 +202,10 @@ impl<'a> Archiver<'a> {
                 None => {
                     let change = Change::Put(item.clone());
                     self.group.apply_change(context, key, None, &change);
-                    // Every point that has the table's name has all of these items, whatever its timestamp is.
-                    self.group.log_change(context, key, Timestamp::default(), &WriteKind::Put(item.clone()), &change);
+                    let kind = &WriteKind::Put(item.clone());
+                    let applied =
+                        AppliedChange { key, kind, old_item: None, change: &change, timestamp: None, attempt: None };
+                    self.group.log_change(context, applied);
                 }
                 Some(current) if current == *item => {}
                 Some(_) => return Ok(Some(ArchiveResponse::DuplicateKey)),

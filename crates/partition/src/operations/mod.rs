@@ -1,10 +1,11 @@
 //! Requests that address keys. Each is tried on arrival, and again whenever what blocked it has changed.
 //!
 //! Invariant: a try checks the deadline and the ownership of every key, and then has all of its effects or none. Only a
-//! commit, which is idempotent, can stop between two keys.
+//! commit and the delivery to a feed, which are idempotent, can stop between two keys.
 
 mod archive;
 mod evaluation;
+mod feed;
 mod pause;
 mod prepare;
 mod read;

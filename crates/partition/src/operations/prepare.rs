@@ -12,11 +12,11 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
+use coppicedb_model::{Item, Key, TableId, WriteAction, WriteFailure, WriteKind};
 use coppicedb_protocol::{
-    AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, ItemWrite, Keys, LeaderContext,
-    LeaderOutput, LedgerWrite, Limit, MAX_TRANSACTION_BYTES, MonotonicTime, Overload, Prepare, RequestId, Timestamp,
-    Vote, WriteRejection, limit_returned_items,
+    AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, ItemWrite, Keys, LeaderContext, LeaderOutput,
+    LedgerWrite, Limit, MAX_TRANSACTION_BYTES, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
+    WriteRejection, limit_returned_items,
 };
 use smallvec::SmallVec;
 
@@ -94,6 +94,9 @@ impl<'a> Preparer<'a> {
             // Like a conflict, this vote only ends the attempt.
             return Ok((GroupResponse::Vote(vote), Barrier::commit_through(0)));
         }
+        for write in &prepare.writes {
+            self.group.check_feed_backlog(context.map, &write.key).map_err(BlockReason::Refusal)?;
+        }
         let rule = self.group.config.conflict_rule;
         if !rule.raises_timestamps
             && prepare.iterate_keys().any(|key| prepare.attempt.time <= self.group.changes.get_write_timestamp(key))
@@ -101,7 +104,7 @@ impl<'a> Preparer<'a> {
             return Ok(CONFLICT);
         }
         let block_on = |keys| if rule.queues_prepares { Err(BlockReason::Items(keys)) } else { Ok(CONFLICT) };
-        let blocking_keys = self.find_blocking_keys(context.store, request_id, prepare);
+        let blocking_keys = self.find_blocking_keys(context, request_id, prepare);
         if !blocking_keys.is_empty() {
             return block_on(blocking_keys);
         }
@@ -183,21 +186,29 @@ impl<'a> Preparer<'a> {
         Ok(())
     }
 
-    fn find_blocking_keys(&mut self, store: &mut dyn GroupStore, request_id: RequestId, prepare: &Prepare) -> Keys {
+    fn find_blocking_keys(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        prepare: &Prepare,
+    ) -> Keys {
         let data_keys = prepare.writes.iter().map(|write| (&write.key, Some(write)));
         let ledger_key = prepare.ledger_write.as_ref().map(|_| (&prepare.ledger_key, None));
         let is_blocked = |(key, write): &(&Key, Option<&ItemWrite>)| {
             self.queues.has_earlier_waiter(key, prepare.priority, request_id)
                 || (self.group.intents.locks.is_locked(key)
-                    && !write.is_some_and(|write| self.can_join_holders(store, write)))
+                    && !write.is_some_and(|write| self.can_join_holders(context, write)))
         };
         data_keys.chain(ledger_key).filter(is_blocked).map(|(key, _)| key.clone()).collect()
     }
 
-    fn can_join_holders(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
+    fn can_join_holders(&mut self, context: &mut LeaderContext<'_>, write: &ItemWrite) -> bool {
+        let store = &mut *context.store;
+        let mut feeds = context.map.feeds.iterate_table_feeds(TableId::from_key(&write.key));
         match write.action.kind {
             // A put that supersedes another would leave no record of it, and a restore with half of its transaction.
             WriteKind::Put(_) if self.group.change_log.is_logging() => false,
+            WriteKind::Put(_) if feeds.any(|feed| feed.is_open_stream()) => false,
             WriteKind::Put(_) => {
                 self.group.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
             }

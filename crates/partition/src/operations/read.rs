@@ -10,7 +10,7 @@ use crate::queue::Queues;
 use crate::queue::ReadLock;
 use crate::shape::Access;
 use bytes::BytesMut;
-use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, get_next_key};
+use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, TableId, get_next_key};
 use coppicedb_protocol::{
     AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, MonotonicTime, ReadMode, ReadVersion, RequestId,
     ScanRequest,
@@ -162,6 +162,7 @@ impl<'a> Reader<'a> {
             let mut step_bytes = 0;
             let mut work_limit_key = None;
             if !readable.is_empty() {
+                let is_feed = context.map.feeds.get_feed(TableId::from_key(&readable.start)).is_some();
                 let mut chunk = BytesMut::new();
                 work_limit_key = context.store.scan_step(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
@@ -175,11 +176,14 @@ impl<'a> Reader<'a> {
                     }
                     chunk.extend_from_slice(value);
                     let item = Item::from_encoded(chunk.split().freeze());
+                    step_bytes += key.len() + value.len();
+                    if is_feed && self.group.list_if_tombstone(key, &item) {
+                        return true;
+                    }
                     request.max_item_count = request.max_item_count.saturating_sub(1);
                     request.max_size_bytes = request.max_size_bytes.saturating_sub(item.get_size_bytes() as u32);
                     items.push(item);
                     is_limit_reached = request.max_item_count == 0 || request.max_size_bytes == 0;
-                    step_bytes += key.len() + value.len();
                     !is_limit_reached
                 });
             }

@@ -6,7 +6,7 @@
 
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::Group;
+use crate::group::{AppliedChange, Group};
 use crate::intents::{Intent, IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::tree::Usage;
@@ -83,6 +83,15 @@ impl<'a> Resolver<'a> {
             return;
         };
         let is_put = !matches!(state, IntentState::Action(_));
+        let is_captured = context.map.feeds.is_captured_key(key);
+        let current = if is_put && is_captured { read_item(context.store, key) } else { current };
+        let log_change = |group: &mut Group, context: &mut LeaderContext<'_>, kind: &WriteKind, change: &Change| {
+            let (timestamp, attempt) = (Some(timestamp), Some(attempt));
+            group.log_change(
+                context,
+                AppliedChange { key, kind, old_item: current.as_ref(), change, timestamp, attempt },
+            );
+        };
         let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
         match state {
             IntentState::StagedPut { old, new } => self.group.write_item(context, key, move_item, old, new),
@@ -100,7 +109,7 @@ impl<'a> Resolver<'a> {
                 match action.kind.apply(current.as_ref()) {
                     Ok(change) => {
                         self.group.apply_change(context, key, current.as_ref(), &change);
-                        self.group.log_change(context, key, timestamp, &action.kind, &change);
+                        log_change(self.group, context, &action.kind, &change);
                     }
                     Err(failure) => assert!(context.store.has_failed(), "a prepared action has failure={failure:?}"),
                 }
@@ -108,10 +117,10 @@ impl<'a> Resolver<'a> {
             IntentState::Ledger { .. } | IntentState::Committed => unreachable!("both states have returned above"),
         }
         if is_put
-            && self.group.change_log.is_logging()
+            && (is_captured || self.group.change_log.is_logging())
             && let Some(item) = read_item(context.store, key)
         {
-            self.group.log_change(context, key, timestamp, &WriteKind::Put(item.clone()), &Change::Put(item));
+            log_change(self.group, context, &WriteKind::Put(item.clone()), &Change::Put(item));
         }
         self.queues.mark_changed(key);
     }

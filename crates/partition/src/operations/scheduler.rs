@@ -2,6 +2,7 @@
 
 use super::archive::Archiver;
 use super::evaluation::TurnBudget;
+use super::feed::FeedExecutor;
 use super::pause::WritePause;
 use super::prepare::Preparer;
 use super::read::Reader;
@@ -104,6 +105,7 @@ impl Scheduler {
             GroupRequest::Archive(request) => {
                 self.create_archiver(group).prefetch_archive_read(context.store, request, request_id)
             }
+            GroupRequest::Feed(request) => FeedExecutor::new(group).prefetch_reads(context.store, request, request_id),
             request => prefetch_items(context.store, request, request_id),
         };
         if is_prefetching || operation.prefetch_records_once(context.store, &group.records, request_id) {
@@ -127,7 +129,8 @@ impl Scheduler {
         if context.now >= operation.deadline {
             return Err(BlockReason::Refusal(GroupError::Expired));
         }
-        if context.map.drop_version < group.state.get_drop_version() {
+        if context.map.drop_version < group.state.get_drop_version() || context.map.version < group.feeds.get_version()
+        {
             return Err(BlockReason::Refusal(GroupError::NotReady));
         }
         if context.store.is_batch_full() && !operation.request.is_item_read() {
@@ -184,6 +187,7 @@ impl Scheduler {
                 self.create_resolver(group).try_decide(context, *attempt, ledger_key, *proposal)
             }
             GroupRequest::Archive(request) => self.create_archiver(group).try_archive_request(context, request),
+            GroupRequest::Feed(request) => FeedExecutor::new(group).try_request(context, request),
             GroupRequest::Command(_)
             | GroupRequest::PollTask { .. }
             | GroupRequest::Ping

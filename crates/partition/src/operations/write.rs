@@ -3,7 +3,7 @@
 use super::evaluation::PeakItemSize;
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::Group;
+use crate::group::{AppliedChange, Group};
 use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use crate::shape::Access;
@@ -51,6 +51,7 @@ impl<'a> Writer<'a> {
             context.counters.repeated_write_count += 1;
             return Ok((response, get_durable_barrier(context)));
         }
+        self.group.check_feed_backlog(context.map, key).map_err(BlockReason::Refusal)?;
         let is_locked = self.group.intents.locks.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
         if self.queues.is_read_locked(key)
@@ -70,7 +71,10 @@ impl<'a> Writer<'a> {
             let timestamp = self.group.state.issue_timestamp(context);
             self.group.changes.record_change(key, timestamp);
             self.group.apply_change(context, key, current.as_ref(), &change);
-            self.group.log_change(context, key, timestamp, &write.action.kind, &change);
+            let (kind, old_item) = (&write.action.kind, current.as_ref());
+            let applied =
+                AppliedChange { key, kind, old_item, change: &change, timestamp: Some(timestamp), attempt: None };
+            self.group.log_change(context, applied);
             let new_item = match change {
                 Change::Put(item) => Some(item),
                 Change::Delete => None,

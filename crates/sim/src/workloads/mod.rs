@@ -115,7 +115,7 @@ async fn require_success<T>(description: &str, mut call: impl AsyncFnMut() -> Re
 
 pub(crate) struct Workloads {
     simulation: Simulation,
-    table_ids: [TableId; 4],
+    pub table_ids: [TableId; 4],
     registers: Rc<Registers>,
     bank: Rc<Bank>,
     trades: Trades,

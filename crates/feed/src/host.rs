@@ -1,0 +1,37 @@
+//! What this crate needs from the node that it runs in.
+
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use std::{sync::Arc, time::Duration};
+
+/// The period at which a task without work looks at the node's map again.
+pub(crate) const IDLE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The pace of the tasks. No guarantee depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct FeedConfig {
+    /// How long changes collect in a queue before they are delivered together.
+    pub batch_interval: Duration,
+    /// The least pause between two rounds of marks.
+    pub round_interval: Duration,
+}
+
+impl Default for FeedConfig {
+    fn default() -> Self {
+        Self { batch_interval: Duration::from_millis(10), round_interval: Duration::from_millis(100) }
+    }
+}
+
+/// A node. Neither it nor its futures need to be `Send`.
+pub trait FeedHost {
+    /// Returns the id of the node.
+    fn get_node_id(&self) -> NodeId;
+
+    /// Returns the node's copy of the cluster map.
+    fn get_map(&self) -> Arc<ClusterMap>;
+
+    /// Executes a request on the node, within the usual timeout of a request.
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+
+    /// Completes after `duration`.
+    fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()>;
+}

@@ -1,0 +1,177 @@
+//! Computes the watermarks of feeds from rounds of marks. It performs no I/O.
+
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClusterMap, FeedCatalog, FeedMark, FeedRecord, GroupId, Timestamp, Watermarks};
+use std::collections::{BTreeMap, VecDeque};
+
+/// While delivery is stalled, further rounds replace the last one.
+const MAX_UNDELIVERED_ROUND_COUNT: usize = 64;
+
+pub(crate) type Marks = BTreeMap<GroupId, FeedMark>;
+
+/// The summary of one mark from every group that can own a key.
+#[derive(Debug)]
+pub(crate) struct Round {
+    lowest_feed_version: u64,
+    lowest_sequence: Timestamp,
+    highest_sequence: Timestamp,
+    lowest_closed: Timestamp,
+    lowest_queue_heads: BTreeMap<TableId, Timestamp>,
+}
+
+impl Round {
+    /// Returns `None` if a key can have moved to a group without a mark. `map` is the map after the last mark.
+    pub(crate) fn from_marks(map: &ClusterMap, marks: &Marks) -> Option<Self> {
+        let is_map_current = marks.values().all(|mark| mark.map_version <= map.version);
+        let has_all_groups = map.iterate_active_data_groups().all(|group| marks.contains_key(&group.id));
+        let mut lowest_queue_heads = BTreeMap::new();
+        for (&feed_id, &head) in marks.values().flat_map(|mark| &mark.queue_heads) {
+            lowest_queue_heads.entry(feed_id).and_modify(|lowest| *lowest = head.min(*lowest)).or_insert(head);
+        }
+        (is_map_current && has_all_groups).then_some(Self {
+            lowest_feed_version: marks.values().map(|mark| mark.feed_version).min()?,
+            lowest_sequence: marks.values().map(|mark| mark.sequence).min()?,
+            highest_sequence: marks.values().map(|mark| mark.sequence).max()?,
+            lowest_closed: marks.values().map(|mark| mark.closed).min()?,
+            lowest_queue_heads,
+        })
+    }
+
+    /// Returns a feed version, and a sequence above which every change is captured with at least that version.
+    pub(crate) fn get_barrier(&self) -> (u64, Timestamp) {
+        (self.lowest_feed_version, self.highest_sequence)
+    }
+}
+
+#[derive(Default)]
+struct FeedProgress {
+    watermarks: Watermarks,
+    /// For earlier rounds, the value of `resolved` that holds once `delivered` is reached. The oldest is first.
+    undelivered_rounds: VecDeque<Watermarks>,
+}
+
+impl FeedProgress {
+    fn record_round(&mut self, feed: &FeedRecord, round: &Round) {
+        // An earlier round can lack the root group of a new table, whose clock can be behind.
+        let has_started = round.lowest_feed_version >= feed.start.feed_version;
+        // A reader could pass the end, and would get the records above it again from the next generation.
+        let is_end_unknown = feed.end.is_some_and(|end| end.sequence.is_none());
+        if !has_started || is_end_unknown {
+            return;
+        }
+        // A change with a commit timestamp below the end can have a sequence above it, so `resolved` stops earlier.
+        if feed.end.is_none() {
+            self.undelivered_rounds.truncate(MAX_UNDELIVERED_ROUND_COUNT - 1);
+            self.undelivered_rounds
+                .push_back(Watermarks { delivered: round.highest_sequence, resolved: round.lowest_closed });
+        }
+        let bounds = [round.lowest_queue_heads.get(&feed.id).copied(), feed.get_end_sequence()];
+        let delivered = bounds.into_iter().flatten().fold(round.lowest_sequence, Ord::min);
+        self.watermarks.delivered = self.watermarks.delivered.max(delivered);
+        while let Some(reached) =
+            self.undelivered_rounds.pop_front_if(|earlier| earlier.delivered <= self.watermarks.delivered)
+        {
+            self.watermarks.advance_to(reached);
+        }
+    }
+}
+
+/// Invariant: a watermark never decreases, and no change is first applied at or below it.
+#[derive(Default)]
+pub(crate) struct WatermarkTracker {
+    feeds: BTreeMap<TableId, FeedProgress>,
+}
+
+impl WatermarkTracker {
+    /// `catalog` must be that of the map with which `round` was built.
+    pub(crate) fn record_round(&mut self, catalog: &FeedCatalog, round: &Round) {
+        self.feeds.retain(|&feed_id, _| catalog.get_feed(feed_id).is_some());
+        for feed in catalog.iterate_feeds() {
+            self.feeds.entry(feed.id).or_default().record_round(feed, round);
+        }
+    }
+
+    pub(crate) fn collect_watermarks(&self) -> BTreeMap<TableId, Watermarks> {
+        self.feeds.iter().map(|(&feed_id, progress)| (feed_id, progress.watermarks)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::{FeedBarrier, FeedDefinition, FeedSchema, GroupRecord, StreamSchema};
+
+    const FEED: TableId = TableId(2);
+    const FEED_VERSION: u64 = 5;
+
+    fn build_map(group_count: u32, end: Option<FeedBarrier>) -> ClusterMap {
+        let mut map = ClusterMap { version: 9, ..ClusterMap::default() };
+        for id in (1..=group_count).map(GroupId) {
+            map.groups.insert(id, GroupRecord { id, members: Vec::new(), target_members: Vec::new(), is_active: true });
+        }
+        let stream =
+            StreamSchema { shard_count: 1, is_sharded_by_hash_key: false, has_old_image: true, has_new_image: true };
+        let definition = FeedDefinition {
+            table_id: TableId(1),
+            name: "s".into(),
+            schema: FeedSchema::Stream(stream),
+            parent_id: None,
+        };
+        let start = FeedBarrier { feed_version: FEED_VERSION, sequence: None };
+        map.feeds.set_feed(FEED, Some(FeedRecord { id: FEED, definition, start, end }.into()));
+        map
+    }
+
+    fn build_mark(sequence: u64) -> FeedMark {
+        let sequence = Timestamp(sequence);
+        FeedMark { sequence, closed: sequence, map_version: 9, feed_version: FEED_VERSION, ..FeedMark::default() }
+    }
+
+    fn build_round(map: &ClusterMap, marks: [FeedMark; 2]) -> Option<Round> {
+        Round::from_marks(map, &(1..).map(GroupId).zip(marks).collect())
+    }
+
+    /// Returns `delivered` and `resolved` after the round of `marks`.
+    fn run_round(tracker: &mut WatermarkTracker, map: &ClusterMap, marks: [FeedMark; 2]) -> (u64, u64) {
+        tracker.record_round(&map.feeds, &build_round(map, marks).unwrap());
+        let Watermarks { delivered, resolved } = tracker.collect_watermarks()[&FEED];
+        (delivered.0, resolved.0)
+    }
+
+    #[test]
+    fn test_resolved_waits_until_the_highest_sequence_of_its_round_is_delivered() {
+        let (tracker, map) = (&mut WatermarkTracker::default(), &build_map(2, None));
+        let with_intent = FeedMark { closed: Timestamp(8), ..build_mark(20) };
+        assert_eq!(run_round(tracker, map, [build_mark(10), with_intent]), (10, 0));
+        let with_queue = FeedMark { queue_heads: [(FEED, Timestamp(19))].into(), ..build_mark(40) };
+        assert_eq!(run_round(tracker, map, [build_mark(30), with_queue]), (19, 0));
+        assert_eq!(run_round(tracker, map, [build_mark(35), build_mark(50)]), (35, 8));
+        assert_eq!(run_round(tracker, map, [build_mark(60), build_mark(70)]), (60, 35));
+    }
+
+    #[test]
+    fn test_round_is_discarded_if_a_key_can_have_moved_to_another_group() {
+        assert!(build_round(&build_map(3, None), [build_mark(1), build_mark(2)]).is_none());
+        let with_newer_map = FeedMark { map_version: 10, ..build_mark(2) };
+        assert!(build_round(&build_map(2, None), [build_mark(1), with_newer_map]).is_none());
+    }
+
+    #[test]
+    fn test_watermarks_advance_only_from_the_barrier_on() {
+        let (tracker, map) = (&mut WatermarkTracker::default(), &build_map(2, None));
+        let marks = [build_mark(10), FeedMark { feed_version: FEED_VERSION - 1, ..build_mark(20) }];
+        assert_eq!(build_round(map, marks.clone()).unwrap().get_barrier(), (FEED_VERSION - 1, Timestamp(20)));
+        assert_eq!(run_round(tracker, map, marks), (0, 0));
+        assert_eq!(run_round(tracker, map, [build_mark(30), build_mark(40)]), (30, 0));
+    }
+
+    #[test]
+    fn test_watermarks_of_an_ending_stream_never_pass_its_end() {
+        let tracker = &mut WatermarkTracker::default();
+        assert_eq!(run_round(tracker, &build_map(2, None), [build_mark(10), build_mark(20)]), (10, 0));
+        let mut end = FeedBarrier { feed_version: FEED_VERSION, sequence: None };
+        assert_eq!(run_round(tracker, &build_map(2, Some(end)), [build_mark(50), build_mark(60)]), (10, 0));
+        end.sequence = Some(Timestamp(40));
+        assert_eq!(run_round(tracker, &build_map(2, Some(end)), [build_mark(70), build_mark(80)]), (40, 10));
+    }
+}

@@ -1,0 +1,152 @@
+//! What a group keeps for feeds: as the owner of source items their queues, and as the owner of feed keys their floors.
+//!
+//! Invariant: once a change was captured or a mark was answered under a feed version, no later owner of the key serves
+//! it with an older map. The version is stored, and each handoff carries it.
+
+mod queue;
+mod tombstones;
+
+pub(crate) use queue::build_queue_range;
+
+use crate::layout::RecordKind;
+use coppicedb_model::{Key, TableId};
+use coppicedb_protocol::{ClusterMap, GroupStore, LeaderContext, MonotonicTime, Timestamp, Watermarks};
+use queue::FeedQueue;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, time::Duration};
+use tombstones::Tombstones;
+
+/// After this long without a mark, a node of a higher rank runs the rounds.
+const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What the destination of a migration must know about feeds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FeedHandoff {
+    pub(crate) feed_version: u64,
+    /// The floor of the range's table, if that is a feed.
+    floor: Option<Timestamp>,
+}
+
+pub(crate) struct Feeds {
+    feed_version: u64,
+    queues: BTreeMap<TableId, FeedQueue>,
+    tombstones: BTreeMap<TableId, Tombstones>,
+    watermarks: BTreeMap<TableId, Watermarks>,
+    /// The time of the latest mark, by the rank of its sender.
+    mark_times: BTreeMap<u8, MonotonicTime>,
+}
+
+impl Feeds {
+    pub(crate) fn load(store: &mut dyn GroupStore) -> Self {
+        Self {
+            feed_version: RecordKind::FeedVersion.load_records(store).pop().unwrap_or(0),
+            queues: FeedQueue::load_all(store),
+            tombstones: Tombstones::load_all(store),
+            watermarks: BTreeMap::new(),
+            mark_times: BTreeMap::new(),
+        }
+    }
+
+    /// A leader whose cluster map has a lower version could omit the capture of a change.
+    pub(crate) fn get_version(&self) -> u64 {
+        self.feed_version
+    }
+
+    pub(crate) fn raise_version(&mut self, store: &mut dyn GroupStore, feed_version: u64) {
+        if feed_version > self.feed_version {
+            self.feed_version = feed_version;
+            RecordKind::FeedVersion.put_record(store, &[], &feed_version);
+        }
+    }
+
+    pub(crate) fn find_queue(&mut self, feed_id: TableId) -> Option<&mut FeedQueue> {
+        self.queues.get_mut(&feed_id)
+    }
+
+    pub(crate) fn open_queue(&mut self, feed_id: TableId) -> &mut FeedQueue {
+        self.queues.entry(feed_id).or_insert_with(|| FeedQueue::new(feed_id))
+    }
+
+    pub(crate) fn open_tombstones(&mut self, feed_id: TableId) -> &mut Tombstones {
+        self.tombstones.entry(feed_id).or_insert_with(|| Tombstones::new(feed_id, Timestamp::default()))
+    }
+
+    /// Returns the feeds whose queues can have records.
+    pub(crate) fn iterate_pending_feeds(&self) -> impl Iterator<Item = TableId> {
+        self.queues.iter().filter(|(_, queue)| queue.get_head().is_some()).map(|(&feed_id, _)| feed_id)
+    }
+
+    /// See [`coppicedb_protocol::FeedMark::queue_heads`].
+    pub(crate) fn collect_queue_heads(&self) -> BTreeMap<TableId, Timestamp> {
+        self.queues.iter().filter_map(|(&feed_id, queue)| Some((feed_id, queue.get_head()?))).collect()
+    }
+
+    /// Returns the size of the largest queue that gets the changes of the item `key`.
+    pub(crate) fn measure_backlog(&self, map: &ClusterMap, key: &[u8]) -> u64 {
+        if !map.feeds.is_captured_key(key) {
+            return 0;
+        }
+        let queues = map.feeds.iterate_table_feeds(TableId::from_key(key)).filter_map(|feed| self.queues.get(&feed.id));
+        queues.map(FeedQueue::get_size_bytes).max().unwrap_or(0)
+    }
+
+    pub(crate) fn get_watermarks(&self, feed_id: TableId) -> Watermarks {
+        self.watermarks.get(&feed_id).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn record_mark(&mut self, now: MonotonicTime, rank: u8, watermarks: &BTreeMap<TableId, Watermarks>) {
+        self.mark_times.insert(rank, now);
+        for (&feed_id, &watermarks) in watermarks {
+            self.watermarks.entry(feed_id).or_default().advance_to(watermarks);
+        }
+    }
+
+    pub(crate) fn is_outranked(&self, now: MonotonicTime, rank: u8) -> bool {
+        self.mark_times.range(..rank).any(|(_, &time)| now - time < COORDINATOR_TIMEOUT)
+    }
+
+    /// Removes and returns up to `max_count` listed tombstones that `delivered` has passed at least `delay` ago.
+    pub(crate) fn take_due_tombstones(
+        &mut self,
+        now: MonotonicTime,
+        delay: Duration,
+        max_count: usize,
+    ) -> Vec<(Timestamp, Key)> {
+        let mut due_tombstones = Vec::new();
+        for (feed_id, tombstones) in &mut self.tombstones {
+            let delivered = self.watermarks.get(feed_id).copied().unwrap_or_default().delivered;
+            tombstones.observe_watermark(now, delivered, delay);
+            let remaining_count = max_count - due_tombstones.len();
+            due_tombstones.extend(std::iter::from_fn(|| tombstones.pop_due_tombstone()).take(remaining_count));
+        }
+        due_tombstones
+    }
+
+    /// Returns the part of the handoff of a range of `table_id`.
+    pub(crate) fn build_handoff(&self, map: &ClusterMap, table_id: TableId) -> FeedHandoff {
+        let floor = self.tombstones.get(&table_id).map(Tombstones::get_floor);
+        FeedHandoff { feed_version: self.feed_version.max(map.feeds.version), floor }
+    }
+
+    pub(crate) fn apply_handoff(&mut self, store: &mut dyn GroupStore, table_id: TableId, handoff: FeedHandoff) {
+        self.raise_version(store, handoff.feed_version);
+        if let Some(floor) = handoff.floor {
+            self.open_tombstones(table_id).raise_floor(store, floor);
+        }
+    }
+
+    /// Frees the queues of feeds in deletion, and the floors of those whose deletion is complete.
+    pub(crate) fn drop_deleted_feeds(&mut self, context: &mut LeaderContext<'_>) {
+        let map = context.map;
+        if map.is_unconfirmed {
+            return;
+        }
+        for (_, queue) in self.queues.extract_if(.., |&feed_id, _| map.is_table_dropped(feed_id)) {
+            queue.delete_queue(context.store);
+        }
+        for (_, tombstones) in self.tombstones.extract_if(.., |&feed_id, _| map.is_table_deleted(feed_id)) {
+            tombstones.delete_floor(context.store);
+        }
+        self.watermarks.retain(|&feed_id, _| !map.is_table_dropped(feed_id));
+    }
+}

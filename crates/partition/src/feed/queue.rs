@@ -1,0 +1,145 @@
+//! The changes that a group has captured for one feed and not yet delivered. A queue never migrates.
+//!
+//! Invariant: a record is removed only by its acknowledgment, or by the deletion of its feed.
+
+use crate::layout::{FEED_QUEUES, RecordKind};
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, get_next_key};
+use coppicedb_protocol::{Effect, FeedWrites, GroupStore, QueueBatch, Timestamp, decode_stored, encode};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A change of the leader makes the size too low by at most this, until the queue is next empty.
+const MAX_UNSAVED_BYTES: u64 = 64 << 10;
+
+#[derive(Serialize, Deserialize)]
+struct QueueRecord {
+    feed_id: TableId,
+    size_bytes: u64,
+    /// No record has this sequence or a lower one.
+    head: Timestamp,
+}
+
+pub(crate) struct FeedQueue {
+    record: QueueRecord,
+    /// `record.size_bytes` as it is stored, or `None` if `record` is not stored yet.
+    saved_bytes: Option<u64>,
+    is_known_empty: bool,
+}
+
+fn build_queue_key(feed_id: TableId, sequence: Timestamp) -> Key {
+    KeyPosition { table_id: feed_id, hash: sequence.0 }.to_boundary()
+}
+
+fn parse_sequence(key: &[u8]) -> Timestamp {
+    Timestamp(KeyPosition::from_key(key).hash)
+}
+
+/// Returns the highest sequence whose key is below `bound`.
+fn compute_sequence_before(bound: &[u8]) -> Timestamp {
+    Timestamp(parse_sequence(bound).0 - u64::from(bound.len() <= POSITION_BYTES))
+}
+
+/// Returns the keys of the records with a sequence above `after` and up to `through`.
+pub(crate) fn build_queue_range(feed_id: TableId, after: Timestamp, through: Timestamp) -> KeyRange {
+    let start = build_queue_key(feed_id, Timestamp(after.0.saturating_add(1)));
+    KeyRange { start, end: get_next_key(&build_queue_key(feed_id, through)) }
+}
+
+impl FeedQueue {
+    pub(super) fn new(feed_id: TableId) -> Self {
+        let record = QueueRecord { feed_id, size_bytes: 0, head: Timestamp::default() };
+        Self { record, saved_bytes: None, is_known_empty: true }
+    }
+
+    pub(super) fn load_all(store: &mut dyn GroupStore) -> BTreeMap<TableId, Self> {
+        let records = RecordKind::FeedQueue.load_records::<QueueRecord>(store).into_iter();
+        records
+            .map(|record| {
+                (record.feed_id, Self { saved_bytes: Some(record.size_bytes), record, is_known_empty: false })
+            })
+            .collect()
+    }
+
+    fn save(&mut self, store: &mut dyn GroupStore) {
+        self.saved_bytes = Some(self.record.size_bytes);
+        RecordKind::FeedQueue.put_record(store, &encode(&self.record.feed_id), &self.record);
+    }
+
+    pub(crate) fn get_size_bytes(&self) -> u64 {
+        self.record.size_bytes
+    }
+
+    /// Returns a sequence below those of all records, or `None` if there is no record.
+    pub(crate) fn get_head(&self) -> Option<Timestamp> {
+        (!self.is_known_empty).then_some(self.record.head)
+    }
+
+    /// `sequence` must be above that of every earlier record.
+    pub(crate) fn append_record(&mut self, store: &mut dyn GroupStore, sequence: Timestamp, writes: &FeedWrites) {
+        assert!(sequence > self.record.head, "sequence={sequence:?} is not above head={:?}", self.record.head);
+        if std::mem::take(&mut self.is_known_empty) {
+            self.record.head = Timestamp(sequence.0 - 1);
+        }
+        let value = encode(writes);
+        self.record.size_bytes += value.len() as u64;
+        store.write(Effect::Insert { column: FEED_QUEUES, key: build_queue_key(self.record.feed_id, sequence), value });
+        if self.saved_bytes.is_none_or(|saved_bytes| self.record.size_bytes > saved_bytes + MAX_UNSAVED_BYTES) {
+            self.save(store);
+        }
+    }
+
+    /// Returns about `max_bytes` of the records with a sequence above `after` and up to `through`.
+    pub(crate) fn read_batch(
+        &mut self,
+        store: &mut dyn GroupStore,
+        after: Timestamp,
+        through: Timestamp,
+        max_bytes: usize,
+    ) -> QueueBatch {
+        self.advance_head(store);
+        let range = build_queue_range(self.record.feed_id, after.max(self.record.head), through);
+        let mut batch = QueueBatch::default();
+        let mut size_bytes = 0;
+        if !range.is_empty() {
+            let pause_key = store.scan_step(FEED_QUEUES, &range, Direction::Forward, &mut |key, value| {
+                batch.records.push((parse_sequence(key), decode_stored(value)));
+                size_bytes += value.len();
+                batch.paused_at = (size_bytes >= max_bytes).then(|| parse_sequence(key));
+                batch.paused_at.is_none()
+            });
+            batch.paused_at = batch.paused_at.or(pause_key.map(|key| compute_sequence_before(&key)));
+        }
+        batch
+    }
+
+    pub(crate) fn remove_records(&mut self, store: &mut dyn GroupStore, sequences: &[Timestamp]) {
+        for &sequence in sequences {
+            let key = build_queue_key(self.record.feed_id, sequence);
+            if let Some(value) = store.get(FEED_QUEUES, &key) {
+                self.record.size_bytes = self.record.size_bytes.saturating_sub(value.len() as u64);
+                store.write(Effect::Delete { column: FEED_QUEUES, key });
+            }
+        }
+        self.advance_head(store);
+        self.save(store);
+    }
+
+    /// Moves the head towards the first record, as far as the work of one turn allows.
+    fn advance_head(&mut self, store: &mut dyn GroupStore) {
+        let range = build_queue_range(self.record.feed_id, self.record.head, Timestamp(u64::MAX));
+        let mut head = None;
+        let pause_key = store.scan_step(FEED_QUEUES, &range, Direction::Forward, &mut |key, _| {
+            head = Some(compute_sequence_before(key));
+            false
+        });
+        match head.or(pause_key.map(|key| compute_sequence_before(&key))) {
+            Some(head) => self.record.head = head,
+            None => (self.is_known_empty, self.record.size_bytes) = (true, 0),
+        }
+    }
+
+    pub(super) fn delete_queue(self, store: &mut dyn GroupStore) {
+        store.write(Effect::DeleteRange { column: FEED_QUEUES, range: self.record.feed_id.get_range() });
+        RecordKind::FeedQueue.delete_record(store, &encode(&self.record.feed_id));
+    }
+}

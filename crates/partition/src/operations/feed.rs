@@ -1,0 +1,158 @@
+//! A group's side of the delivery of changes to feeds.
+//!
+//! Invariants: every response waits behind the durable barrier, also for a duplicate, because a deposed leader would
+//! otherwise publish uncommitted data. No commit and no `Apply` is refused for a feed's backlog, because two groups that
+//! deliver to each other would deadlock.
+
+use super::archive::RETRY_LATER;
+use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
+use crate::feed::build_queue_range;
+use crate::group::{Group, build_scan};
+use crate::layout::{FEED_QUEUES, ITEMS};
+use crate::shape::Access;
+use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_protocol::{
+    FeedMark, FeedRequest, FeedResponse, FeedSchema, FeedValue, GroupError, GroupResponse, GroupStore, LeaderContext,
+    Limit, Overload, RequestId, Timestamp,
+};
+
+/// Executes one try of a [`FeedRequest`].
+pub(super) struct FeedExecutor<'a> {
+    group: &'a mut Group,
+}
+
+impl<'a> FeedExecutor<'a> {
+    pub(super) fn new(group: &'a mut Group) -> Self {
+        Self { group }
+    }
+
+    /// Like [`GroupStore::prefetch_range`], for what `request` reads.
+    pub(super) fn prefetch_reads(
+        &mut self,
+        store: &mut dyn GroupStore,
+        request: &FeedRequest,
+        request_id: RequestId,
+    ) -> bool {
+        let (column, range) = match request {
+            FeedRequest::Apply(values) => {
+                return store.prefetch_values(ITEMS, &mut values.iter().map(|(key, _)| key), request_id);
+            }
+            &FeedRequest::ReadQueue { feed_id, after, through } => {
+                let Some(head) = self.group.feeds.find_queue(feed_id).and_then(|queue| queue.get_head()) else {
+                    return false;
+                };
+                (FEED_QUEUES, build_queue_range(feed_id, after.max(head), through))
+            }
+            FeedRequest::Backfill { range, .. } => (ITEMS, range.clone()),
+            _ => return false,
+        };
+        !range.is_empty()
+            && store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), request_id)
+    }
+
+    pub(super) fn try_request(&mut self, context: &mut LeaderContext<'_>, request: &mut FeedRequest) -> TryResult {
+        let feeds = &mut self.group.feeds;
+        let response = match request {
+            FeedRequest::ReadQueue { feed_id, after, through } => {
+                let max_bytes = self.group.config.chunk_size_bytes;
+                let queue = feeds.find_queue(*feed_id);
+                let batch = queue.map(|queue| queue.read_batch(context.store, *after, *through, max_bytes));
+                FeedResponse::Batch(batch.unwrap_or_default())
+            }
+            FeedRequest::AcknowledgeQueue { feed_id, sequences } => {
+                if let Some(queue) = feeds.find_queue(*feed_id) {
+                    queue.remove_records(context.store, sequences);
+                }
+                FeedResponse::Done
+            }
+            FeedRequest::Apply(values) => self.apply_values(context, values)?,
+            FeedRequest::Backfill { feed_id, range } => self.backfill_page(context, *feed_id, range)?,
+            // A mark logs a timestamp, and a full group must keep its log space for elections.
+            FeedRequest::Mark { .. } if context.store.is_disk_full() => {
+                return Err(BlockReason::Refusal(GroupError::DiskFull));
+            }
+            FeedRequest::Mark { rank, previous_sequence, watermarks } => {
+                feeds.record_mark(context.now, *rank, watermarks);
+                FeedResponse::Mark(self.build_mark(context, *previous_sequence))
+            }
+            FeedRequest::CheckRank { rank } => FeedResponse::Outranked(feeds.is_outranked(context.now, *rank)),
+            FeedRequest::GetWatermarks { feed_id } => FeedResponse::Watermarks(feeds.get_watermarks(*feed_id)),
+        };
+        Ok((GroupResponse::Feed(Box::new(response)), get_durable_barrier(context)))
+    }
+
+    /// Removes the applied ones from `values`, so that a later try continues with the rest.
+    fn apply_values(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        values: &mut Vec<(Key, FeedValue)>,
+    ) -> Result<FeedResponse, BlockReason> {
+        self.group.check_ownership(context, values.iter().map(|(key, _)| key), Purpose::Access)?;
+        if context.is_storage_saturated {
+            let overload = Overload::from_backlog(Limit::StorageBacklog, self.group.id);
+            return Err(BlockReason::Refusal(GroupError::Overloaded(overload)));
+        }
+        if values.iter().any(|(key, _)| self.group.migrations.is_throttled(key, context.now)) {
+            return Err(BlockReason::Throttle);
+        }
+        // A later leader must know that these keys belong to a feed, or its pages would show tombstones.
+        self.group.feeds.raise_version(context.store, context.map.feeds.version);
+        while let Some((key, value)) = values.pop() {
+            self.group.record_access(context, &key, Access::Write);
+            self.group.apply_feed_value(context, &key, &value);
+            if context.store.is_batch_full() && !values.is_empty() {
+                return Err(BlockReason::FullBatch);
+            }
+        }
+        Ok(FeedResponse::Done)
+    }
+
+    /// Reads and queues in one step, so that each later change of these items has a higher version than their entries.
+    fn backfill_page(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        feed_id: TableId,
+        range: &KeyRange,
+    ) -> Result<FeedResponse, BlockReason> {
+        let map = context.map;
+        if map.is_table_dropped(feed_id) {
+            return Err(BlockReason::Refusal(GroupError::TableDropped));
+        }
+        let table_id = TableId::from_key(&range.start);
+        let feed = map.feeds.iterate_table_feeds(table_id).find(|feed| feed.id == feed_id);
+        let feed =
+            feed.filter(|feed| feed.start.sequence.is_some() && matches!(feed.definition.schema, FeedSchema::Index(_)));
+        let feed = feed.ok_or(BlockReason::Refusal(GroupError::NotReady))?;
+        self.group.check_ownership(context, [&range.start], Purpose::Access)?;
+        if context.is_storage_saturated || self.group.is_bulk_load_throttled(map, &range.start) {
+            return Err(RETRY_LATER);
+        }
+        let (next_key, items) = self.group.read_stored_page(context, range)?;
+        let sequence = self.group.state.issue_timestamp(context);
+        let origin = self.group.build_origin(context, sequence, sequence, None);
+        let schema = &map.tables[&table_id].key_schema;
+        let writes = items.iter().flat_map(|(key, item)| feed.derive_writes(schema, origin, key, None, Some(item)));
+        self.group.enqueue_feed_writes(context, feed_id, sequence, &writes.collect());
+        Ok(FeedResponse::Backfilled { next_key, sequence })
+    }
+
+    fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {
+        let Group { feeds, state, intents, migrations, migrated_ranges, .. } = &mut *self.group;
+        let map = context.map;
+        if !map.is_unconfirmed {
+            feeds.raise_version(context.store, map.feeds.version);
+        }
+        let sequence = state.issue_timestamp(context);
+        let captured_intents = intents.iter().filter(|intent| map.feeds.is_captured_key(&intent.record.key));
+        let closed = captured_intents.filter_map(|intent| intent.record.get_resolved_bound()).fold(sequence, Ord::min);
+        // An intent can move from a group that this round has not marked yet to one that it has.
+        let closed = migrations.iterate_sealed_bounds().fold(closed, Ord::min);
+        FeedMark {
+            sequence,
+            closed: migrated_ranges.iterate_bounds_after(previous_sequence).fold(closed, Ord::min),
+            map_version: migrated_ranges.get_map_version(map),
+            feed_version: feeds.get_version(),
+            queue_heads: feeds.collect_queue_heads(),
+        }
+    }
+}

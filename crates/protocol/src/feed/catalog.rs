@@ -1,0 +1,160 @@
+//! The definitions of feeds in the cluster map.
+
+use crate::Timestamp;
+use coppicedb_model::{IndexSchema, TableId};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// DynamoDB's limit on the hash attributes of an index, and on its sort attributes.
+const MAX_INDEX_KEY_ATTRIBUTE_COUNT: usize = 4;
+const MAX_STREAM_SHARD_COUNT: u16 = 1_024;
+
+/// The definition of one generation of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamSchema {
+    /// A power of two.
+    pub shard_count: u16,
+    /// Only the hash key selects the shard, so that the records of all its items are in one order.
+    pub is_sharded_by_hash_key: bool,
+    /// A record has the item before the change.
+    pub has_old_image: bool,
+    /// A record has the item after the change.
+    pub has_new_image: bool,
+}
+
+/// What a feed derives from the changes of its table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedSchema {
+    /// At most one entry for each item.
+    Index(IndexSchema),
+    /// One record for each change.
+    Stream(StreamSchema),
+}
+
+impl FeedSchema {
+    /// Checks the limits. The error is a message for the client.
+    pub fn validate_limits(&self) -> Result<(), String> {
+        match self {
+            Self::Index(index) => match (index.hash_attributes.len(), index.sort_attributes.len()) {
+                (1..=MAX_INDEX_KEY_ATTRIBUTE_COUNT, 0..=MAX_INDEX_KEY_ATTRIBUTE_COUNT) => Ok(()),
+                (hash_count, sort_count) => Err(format!(
+                    "an index has hash_attribute_count={hash_count} and sort_attribute_count={sort_count}; it needs a \
+                     hash attribute, and can have {MAX_INDEX_KEY_ATTRIBUTE_COUNT} of each"
+                )),
+            },
+            &Self::Stream(StreamSchema { shard_count, .. }) => {
+                if shard_count.is_power_of_two() && shard_count <= MAX_STREAM_SHARD_COUNT {
+                    return Ok(());
+                }
+                Err(format!("shard_count={shard_count} is not a power of two up to {MAX_STREAM_SHARD_COUNT}"))
+            }
+        }
+    }
+}
+
+/// The properties of a feed that never change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedDefinition {
+    /// The table whose changes the feed gets.
+    pub table_id: TableId,
+    /// The name of the index or the label of the stream. Within a table, only the generations of a stream share one.
+    pub name: String,
+    /// What the feed holds.
+    pub schema: FeedSchema,
+    /// The generation of the stream that ends where this one starts.
+    pub parent_id: Option<TableId>,
+}
+
+/// A change of a feed's settings, which the groups learn at different times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedBarrier {
+    /// The [feed version](FeedCatalog::version) that made the change.
+    pub feed_version: u64,
+    /// Every change of an item with a higher sequence is captured with the new settings. It is `None` until every group
+    /// has reported `feed_version`.
+    pub sequence: Option<Timestamp>,
+}
+
+impl FeedBarrier {
+    /// Returns whether a round in which every group has reported `feed_version` gives this barrier its sequence.
+    pub fn is_completed_by(&self, feed_version: u64) -> bool {
+        self.sequence.is_none() && self.feed_version <= feed_version
+    }
+}
+
+/// One feed. The map also has a [`crate::TableRecord`] with its id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedRecord {
+    /// The id of the hidden table.
+    pub id: TableId,
+    /// What the feed holds.
+    pub definition: FeedDefinition,
+    /// The creation. A stream shows the records above its sequence.
+    pub start: FeedBarrier,
+    /// The end of a stream's generation, which shows the records up to its sequence.
+    pub end: Option<FeedBarrier>,
+}
+
+impl FeedRecord {
+    /// Returns the sequence above which the feed needs no change, once that is known.
+    pub fn get_end_sequence(&self) -> Option<Timestamp> {
+        self.end?.sequence
+    }
+
+    /// Returns whether the feed is a stream that still gets records.
+    pub fn is_open_stream(&self) -> bool {
+        matches!(self.definition.schema, FeedSchema::Stream(_)) && self.get_end_sequence().is_none()
+    }
+}
+
+/// The feeds that are not deleted.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FeedCatalog {
+    /// The *feed version*: the version of the map that last created a feed or began to end one, or 0.
+    pub version: u64,
+    feeds: BTreeMap<TableId, Arc<FeedRecord>>,
+    /// No value is empty.
+    feeds_by_table: BTreeMap<TableId, BTreeMap<TableId, Arc<FeedRecord>>>,
+}
+
+impl FeedCatalog {
+    /// Returns whether the cluster has no feed.
+    pub fn is_empty(&self) -> bool {
+        self.feeds.is_empty()
+    }
+
+    /// Returns the feed whose hidden table is `feed_id`.
+    pub fn get_feed(&self, feed_id: TableId) -> Option<&Arc<FeedRecord>> {
+        self.feeds.get(&feed_id)
+    }
+
+    /// Returns all feeds, in the order of their ids.
+    pub fn iterate_feeds(&self) -> impl Iterator<Item = &Arc<FeedRecord>> {
+        self.feeds.values()
+    }
+
+    /// Returns whether a feed gets the changes of the item `key`.
+    #[inline]
+    pub fn is_captured_key(&self, key: &[u8]) -> bool {
+        !self.feeds.is_empty() && self.feeds_by_table.contains_key(&TableId::from_key(key))
+    }
+
+    /// Returns the feeds that get the changes of `table_id`, in the order of their ids.
+    pub fn iterate_table_feeds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
+        self.feeds_by_table.get(&table_id).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Adds or replaces the feed `feed_id`, or removes it if `feed` is `None`.
+    pub fn set_feed(&mut self, feed_id: TableId, feed: Option<Arc<FeedRecord>>) {
+        if let Some(feed) = feed {
+            self.feeds_by_table.entry(feed.definition.table_id).or_default().insert(feed_id, feed.clone());
+            self.feeds.insert(feed_id, feed);
+        } else if let Some(removed) = self.feeds.remove(&feed_id) {
+            let siblings = self.feeds_by_table.entry(removed.definition.table_id).or_default();
+            siblings.remove(&feed_id);
+            if siblings.is_empty() {
+                self.feeds_by_table.remove(&removed.definition.table_id);
+            }
+        }
+    }
+}

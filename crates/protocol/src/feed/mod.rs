@@ -1,0 +1,9 @@
+//! Feeds: hidden tables that are derived from the changes of another table. See `docs/internals/feeds.md`.
+
+mod catalog;
+mod records;
+mod requests;
+
+pub use catalog::*;
+pub use records::*;
+pub use requests::*;

@@ -1,0 +1,93 @@
+//! The requests that carry changes from a group's queues to a feed, and that compute the feed's watermarks.
+
+use crate::{FeedValue, FeedWrites, Timestamp};
+use coppicedb_model::{Key, KeyRange, TableId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// How far a feed is complete. A stale value is safe, and a reader must get the value before it reads the feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watermarks {
+    /// Every queued record with a sequence up to this one is applied.
+    pub delivered: Timestamp,
+    /// Every captured change with a commit timestamp up to this one is applied.
+    pub resolved: Timestamp,
+}
+
+impl Watermarks {
+    /// Raises each watermark to that of `other`.
+    pub fn advance_to(&mut self, other: Self) {
+        *self = Self { delivered: self.delivered.max(other.delivered), resolved: self.resolved.max(other.resolved) };
+    }
+}
+
+/// The state of a group's queues and intents at one moment.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FeedMark {
+    /// Above the sequence of every earlier change of the group, and below that of every later one.
+    pub sequence: Timestamp,
+    /// Below the commit timestamp of every later change that is captured in the group, or in a range that has left it
+    /// since its previous mark.
+    pub closed: Timestamp,
+    /// A map with this version has every group that a range has left for.
+    pub map_version: u64,
+    /// This and every later owner of the group's keys has at least this [feed version](crate::FeedCatalog::version).
+    pub feed_version: u64,
+    /// For each feed whose queue is not empty, a sequence below those of its records.
+    pub queue_heads: BTreeMap<TableId, Timestamp>,
+}
+
+/// Consecutive records of a queue.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueueBatch {
+    /// The sequence and the writes of each record, in ascending order.
+    pub records: Vec<(Timestamp, FeedWrites)>,
+    /// If a limit has ended the read, the sequence up to which `records` is complete.
+    pub paused_at: Option<Timestamp>,
+}
+
+/// An idempotent request. Its reply waits until all that it depends on is committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum FeedRequest {
+    /// Reads the first records with a sequence above `after` and up to `through`. Answered by `Batch`.
+    ReadQueue { feed_id: TableId, after: Timestamp, through: Timestamp },
+    /// Removes records whose writes are all applied, each given by its sequence. Answered by `Done`.
+    AcknowledgeQueue { feed_id: TableId, sequences: Vec<Timestamp> },
+    /// Stores each value unless its key has had the same or a higher version. Answered by `Done`.
+    Apply(Vec<(Key, FeedValue)>),
+    /// Queues the index entries of the first items of `range`, once the index's start has its sequence. Answered by
+    /// `Backfilled`.
+    Backfill { feed_id: TableId, range: KeyRange },
+    /// Publishes `watermarks`, and asks for a mark. `previous_sequence` is that of a mark which the sender had received
+    /// from this group before its round began, or 0. `rank` is the sender's index among the members of the controller's
+    /// group. Answered by `Mark`.
+    Mark { rank: u8, previous_sequence: Timestamp, watermarks: BTreeMap<TableId, Watermarks> },
+    /// Asks whether a node with a rank below `rank` has recently sent `Mark`. Answered by `Outranked`.
+    CheckRank { rank: u8 },
+    /// Answered by the highest `Watermarks` that were published to this leader.
+    GetWatermarks { feed_id: TableId },
+}
+
+impl FeedRequest {
+    /// Returns the key whose owner executes the request, unless it addresses a group.
+    pub fn get_key(&self) -> Option<&Key> {
+        if let Self::Backfill { range, .. } = self { Some(&range.start) } else { None }
+    }
+}
+
+/// The answer to a [`FeedRequest`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum FeedResponse {
+    Batch(QueueBatch),
+    Done,
+    /// The entries of the items below `next_key` are in the index once `delivered` has reached `sequence`.
+    Backfilled {
+        next_key: Key,
+        sequence: Timestamp,
+    },
+    Mark(FeedMark),
+    Outranked(bool),
+    Watermarks(Watermarks),
+}
