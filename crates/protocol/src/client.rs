@@ -1,14 +1,14 @@
 //! Validated client operations: the interface between the API and a node's router.
 
 use crate::{
-    CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, RequestDate, SplitLimits, TableRecord, Timestamp,
-    TryNumber,
+    CallIdentity, FENCING_TRY_NUMBER, FailureCause, GroupId, RequestDate, TableChange, TableRecord, TableSettings,
+    Timestamp, TryNumber,
 };
 use coppicedb_model::{
     Direction, Item, Key, KeyRange, KeySchema, Projection, TableId, WriteAction, WriteFailure, WriteKind,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// The time from the arrival of a client's request to its deadline.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -155,70 +155,6 @@ pub enum TransactionResult {
     Canceled(Vec<Option<WriteRejection>>),
     /// Not applied: the token belongs to a committed transaction with another digest.
     TokenMismatch,
-}
-
-/// DynamoDB's limit on the tags of one table.
-pub const MAX_TAG_COUNT: usize = 50;
-
-/// The properties of a table that its owner can change.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct TableSettings {
-    /// Refuse `DeleteTable`.
-    pub is_deletion_protected: bool,
-    /// The attribute that holds an item's expiry time.
-    pub time_to_live_attribute: Option<String>,
-    /// Resource tags.
-    pub tags: BTreeMap<String, String>,
-    /// Provisioned read and write capacity units. They are reported back and never enforced.
-    pub provisioned_throughput: Option<(u64, u64)>,
-    /// Replaces the cluster's default limits.
-    pub split_limits: Option<SplitLimits>,
-}
-
-impl TableSettings {
-    /// Applies `change` without checking any limit. The error is a message for the client.
-    pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
-        match change {
-            TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
-            TableChange::SetTimeToLive { attribute_name, is_enabled } => {
-                if let Some(current) = self.time_to_live_attribute.as_ref().filter(|name| **name != attribute_name) {
-                    return Err(format!(
-                        "TimeToLive is active on a different AttributeName={current:?}; disable that first"
-                    ));
-                }
-                self.time_to_live_attribute = is_enabled.then_some(attribute_name);
-            }
-            TableChange::AddTags(tags) => self.tags.extend(tags),
-            TableChange::RemoveTags(keys) => self.tags.retain(|key, _| !keys.contains(key)),
-            TableChange::SetProvisionedThroughput(throughput) => self.provisioned_throughput = throughput,
-            TableChange::SetSplitLimits(limits) => self.split_limits = limits,
-            TableChange::RequireProvisionedMode if self.provisioned_throughput.is_some() => {}
-            TableChange::RequireProvisionedMode => {
-                return Err("ProvisionedThroughput for a PAY_PER_REQUEST table needs BillingMode=PROVISIONED".into());
-            }
-        }
-        Ok(())
-    }
-}
-
-/// One change to [`TableSettings`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum TableChange {
-    /// Sets `is_deletion_protected`.
-    SetDeletionProtection(bool),
-    /// Sets or clears `time_to_live_attribute`, unless it names another attribute.
-    #[allow(missing_docs)]
-    SetTimeToLive { attribute_name: String, is_enabled: bool },
-    /// Adds or replaces tags.
-    AddTags(BTreeMap<String, String>),
-    /// Removes tags by key.
-    RemoveTags(Vec<String>),
-    /// Sets `provisioned_throughput`.
-    SetProvisionedThroughput(Option<(u64, u64)>),
-    /// Sets `split_limits`.
-    SetSplitLimits(Option<SplitLimits>),
-    /// Fails the whole update unless `provisioned_throughput` is set.
-    RequireProvisionedMode,
 }
 
 /// A linearizable operation on the table catalog, which the controller executes. A change runs once for each

@@ -25,6 +25,7 @@ mod shard_address;
 mod statistics;
 mod store;
 mod table_kind;
+mod table_settings;
 mod time;
 
 pub use archive::*;
@@ -49,4 +50,5 @@ pub use shard_address::*;
 pub use statistics::find_lower_median;
 pub use store::*;
 pub use table_kind::*;
+pub use table_settings::*;
 pub use time::*;

@@ -98,7 +98,9 @@ impl Simulation {
         | ClientRequest::Catalog(
             CatalogRequest::Create { call, .. }
             | CatalogRequest::Update { call, .. }
-            | CatalogRequest::Delete { call, .. },
+            | CatalogRequest::Delete { call, .. }
+            | CatalogRequest::CreateFeed { call, .. }
+            | CatalogRequest::EndStream { call, .. },
         ) = request
         {
             let random_nonce = self.fork_rng().u32(UNIQUE_ID_NONCE + 1..);

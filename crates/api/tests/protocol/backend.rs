@@ -151,6 +151,7 @@ impl MemoryBackend {
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
             }
+            request => unreachable!("the API does not send request={request:?}"),
         };
         let Some(table) = table.map(Arc::new) else { return CatalogResponse::NotFound };
         catalog.version += 1;

@@ -128,6 +128,8 @@ impl Controller {
             let table = TableRecord { is_deleting: true, ..(*self.state.get_map().tables[&feed_id]).clone() };
             self.state.put_table(table);
             self.state.put_record(Record::Feed(feed_id, None));
+            // A later leader with an older map would otherwise report the feed as complete.
+            self.state.put_record(Record::FeedVersion(self.build_barrier().feed_version));
         }
     }
 }

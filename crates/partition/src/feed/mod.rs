@@ -1,7 +1,7 @@
 //! What a group keeps for feeds: as the owner of source items their queues, and as the owner of feed keys their floors.
 //!
-//! Invariant: once a change was captured or a mark was answered under a feed version, no later owner of the key serves
-//! it with an older map. The version is stored, and each handoff carries it.
+//! Invariant: once a request was executed under a feed version, no later owner of its keys serves them with an older
+//! map. The version is stored, and each handoff carries it.
 
 mod queue;
 mod tombstones;
@@ -52,6 +52,7 @@ impl Feeds {
         self.feed_version
     }
 
+    #[inline]
     pub(crate) fn raise_version(&mut self, store: &mut dyn GroupStore, feed_version: u64) {
         if feed_version > self.feed_version {
             self.feed_version = feed_version;

@@ -89,7 +89,6 @@ impl Group {
         sequence: Timestamp,
         writes: &FeedWrites,
     ) {
-        self.feeds.raise_version(context.store, context.map.feeds.version);
         if !writes.is_empty() {
             self.feeds.open_queue(feed_id).append_record(context.store, sequence, writes);
         }

@@ -95,8 +95,6 @@ impl<'a> FeedExecutor<'a> {
         if values.iter().any(|(key, _)| self.group.migrations.is_throttled(key, context.now)) {
             return Err(BlockReason::Throttle);
         }
-        // A later leader must know that these keys belong to a feed, or its pages would show tombstones.
-        self.group.feeds.raise_version(context.store, context.map.feeds.version);
         while let Some((key, value)) = values.pop() {
             self.group.record_access(context, &key, Access::Write);
             self.group.apply_feed_value(context, &key, &value);
@@ -139,9 +137,6 @@ impl<'a> FeedExecutor<'a> {
     fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {
         let Group { feeds, state, intents, migrations, migrated_ranges, .. } = &mut *self.group;
         let map = context.map;
-        if !map.is_unconfirmed {
-            feeds.raise_version(context.store, map.feeds.version);
-        }
         let sequence = state.issue_timestamp(context);
         let captured_intents = intents.iter().filter(|intent| map.feeds.is_captured_key(&intent.record.key));
         let closed = captured_intents.filter_map(|intent| intent.record.get_resolved_bound()).fold(sequence, Ord::min);

@@ -140,6 +140,7 @@ impl Scheduler {
             return Err(BlockReason::Pause);
         }
         group.follow_backup_table(context);
+        group.feeds.raise_version(context.store, context.map.feeds.version);
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();
         match &mut operation.request {

@@ -110,7 +110,7 @@ impl FeedRecord {
 /// The feeds that are not deleted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct FeedCatalog {
-    /// The *feed version*: the version of the map that last created a feed or began to end one, or 0.
+    /// The *feed version*: the version of the map that last created, deleted or began to end a feed, or 0.
     pub version: u64,
     feeds: BTreeMap<TableId, Arc<FeedRecord>>,
     /// No value is empty.

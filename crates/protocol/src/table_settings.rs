@@ -1,0 +1,128 @@
+//! The settings of a table, which the catalog and the manifests of backups store.
+
+use crate::SplitLimits;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::collections::BTreeMap;
+
+/// DynamoDB's limit on the tags of one table.
+pub const MAX_TAG_COUNT: usize = 50;
+
+/// The properties of a table that its owner can change.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self", default)]
+pub struct TableSettings {
+    /// Refuse `DeleteTable`.
+    pub is_deletion_protected: bool,
+    /// The attribute that holds an item's expiry time.
+    pub time_to_live_attribute: Option<String>,
+    /// Resource tags.
+    pub tags: BTreeMap<String, String>,
+    /// Provisioned read and write capacity units. They are reported back and never enforced.
+    pub provisioned_throughput: Option<(u64, u64)>,
+    /// Replaces the cluster's default limits.
+    pub split_limits: Option<SplitLimits>,
+}
+
+/// The binary encoding of [`TableSettings`]. Up to version 8 it began with `is_deletion_protected`, whose two values are
+/// the first two tags. A release that adds a field must keep decoding the last variant, and append another.
+#[derive(Serialize, Deserialize)]
+enum StoredSettings {
+    Version8Unprotected(Version8Settings),
+    Version8Protected(Version8Settings),
+    Version9(#[serde(with = "TableSettings")] TableSettings),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Version8Settings {
+    time_to_live_attribute: Option<String>,
+    tags: BTreeMap<String, String>,
+    provisioned_throughput: Option<(u64, u64)>,
+    split_limits: Option<SplitLimits>,
+}
+
+impl Serialize for TableSettings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return Self::serialize(self, serializer);
+        }
+        StoredSettings::Version9(self.clone()).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for TableSettings {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return Self::deserialize(deserializer);
+        }
+        let (is_deletion_protected, settings) = match StoredSettings::deserialize(deserializer)? {
+            StoredSettings::Version8Unprotected(settings) => (false, settings),
+            StoredSettings::Version8Protected(settings) => (true, settings),
+            StoredSettings::Version9(settings) => return Ok(settings),
+        };
+        let Version8Settings { time_to_live_attribute, tags, provisioned_throughput, split_limits } = settings;
+        Ok(Self { is_deletion_protected, time_to_live_attribute, tags, provisioned_throughput, split_limits })
+    }
+}
+
+impl TableSettings {
+    /// Applies `change` without checking any limit. The error is a message for the client.
+    pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
+        match change {
+            TableChange::SetDeletionProtection(is_protected) => self.is_deletion_protected = is_protected,
+            TableChange::SetTimeToLive { attribute_name, is_enabled } => {
+                if let Some(current) = self.time_to_live_attribute.as_ref().filter(|name| **name != attribute_name) {
+                    return Err(format!(
+                        "TimeToLive is active on a different AttributeName={current:?}; disable that first"
+                    ));
+                }
+                self.time_to_live_attribute = is_enabled.then_some(attribute_name);
+            }
+            TableChange::AddTags(tags) => self.tags.extend(tags),
+            TableChange::RemoveTags(keys) => self.tags.retain(|key, _| !keys.contains(key)),
+            TableChange::SetProvisionedThroughput(throughput) => self.provisioned_throughput = throughput,
+            TableChange::SetSplitLimits(limits) => self.split_limits = limits,
+            TableChange::RequireProvisionedMode if self.provisioned_throughput.is_some() => {}
+            TableChange::RequireProvisionedMode => {
+                return Err("ProvisionedThroughput for a PAY_PER_REQUEST table needs BillingMode=PROVISIONED".into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// One change to [`TableSettings`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TableChange {
+    /// Sets `is_deletion_protected`.
+    SetDeletionProtection(bool),
+    /// Sets or clears `time_to_live_attribute`, unless it names another attribute.
+    #[allow(missing_docs)]
+    SetTimeToLive { attribute_name: String, is_enabled: bool },
+    /// Adds or replaces tags.
+    AddTags(BTreeMap<String, String>),
+    /// Removes tags by key.
+    RemoveTags(Vec<String>),
+    /// Sets `provisioned_throughput`.
+    SetProvisionedThroughput(Option<(u64, u64)>),
+    /// Sets `split_limits`.
+    SetSplitLimits(Option<SplitLimits>),
+    /// Fails the whole update unless `provisioned_throughput` is set.
+    RequireProvisionedMode,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn test_settings_of_format_version_8_are_decoded() {
+        for is_deletion_protected in [false, true] {
+            let tags = BTreeMap::from([("realm".to_owned(), "north".to_owned())]);
+            let fields = (is_deletion_protected, Some("expiry"), &tags, Some((1_u64, 2_u64)), None::<SplitLimits>);
+            let (settings, next_field): (TableSettings, u8) = decode(&encode(&(fields, 7_u8))).unwrap();
+            assert_eq!((settings.is_deletion_protected, &settings.tags, next_field), (is_deletion_protected, &tags, 7));
+            assert_eq!(decode(&encode(&settings)), Ok(settings));
+        }
+    }
+}
