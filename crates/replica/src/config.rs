@@ -20,8 +20,10 @@ pub struct ReplicaConfig {
     pub max_uncommitted_entries: u64,
     /// The size of a group's unapplied writes above which it reports a backlog.
     pub max_uncommitted_bytes: usize,
-    /// The memory of all groups' log entries above which lagging followers are left to catch up by snapshot.
+    /// The memory of all groups' log entries above which the oldest are spilled to the disk, or else dropped.
     pub log_memory_bytes: usize,
+    /// A replica may spill entries up to two thirds of its store's size, or up to this size if that is more.
+    pub min_spill_limit_bytes: u64,
     /// The size of a snapshot chunk. A snapshot of one chunk is installed through the log, without a checkpoint.
     pub snapshot_chunk_bytes: usize,
     /// The rate of all outgoing snapshots of the node.
@@ -41,6 +43,7 @@ impl Default for ReplicaConfig {
             max_uncommitted_entries: 8,
             max_uncommitted_bytes: 16 << 20,
             log_memory_bytes: 128 << 20,
+            min_spill_limit_bytes: 0,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_second: 64 << 20,
             catch_up_bytes_per_second: 2 << 20,
@@ -49,6 +52,11 @@ impl Default for ReplicaConfig {
 }
 
 impl ReplicaConfig {
+    /// Returns the size of a file of spilled entries. A leader reads two of them ahead for each lagging member.
+    pub(crate) fn compute_spill_chunk_bytes(&self) -> usize {
+        (self.log_memory_bytes / 64).clamp(2 << 10, 4 << 20)
+    }
+
     /// Timeouts are counted in ticks, so time during which this process did not run counts as one tick.
     pub(crate) fn convert_to_ticks(&self, duration: Duration) -> u32 {
         u32::try_from(duration.as_nanos() / self.heartbeat_interval.as_nanos().max(1)).unwrap_or(u32::MAX)

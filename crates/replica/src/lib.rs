@@ -21,6 +21,7 @@ mod records;
 mod replica;
 mod salvage;
 mod spaces;
+mod spilled_log;
 mod status;
 
 pub use checksum::ChecksumState;

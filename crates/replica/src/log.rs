@@ -52,6 +52,10 @@ impl From<&Entry> for LogEntry {
 }
 
 impl LogEntry {
+    pub fn estimate_encoded_bytes(&self) -> usize {
+        size_of::<Term>() + self.payload.len()
+    }
+
     /// Raft reads only the type of a configuration entry, to postpone campaigns until it is applied.
     pub fn into_entry(self, index: LogIndex) -> Entry {
         let entry_type = if self.is_configuration { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
@@ -115,8 +119,18 @@ impl MemoryLog {
         }
     }
 
+    pub fn lower_catch_up_limit(&mut self, size_bytes: usize) {
+        if let Some(limit) = self.catch_up_limit.get_mut() {
+            limit.remaining_bytes = limit.remaining_bytes.saturating_sub(size_bytes);
+        }
+    }
+
+    pub fn get_remaining_catch_up_bytes(&self) -> usize {
+        self.catch_up_limit.get().map_or(usize::MAX, |limit| limit.remaining_bytes)
+    }
+
     pub fn is_catch_up_limit_exhausted(&self) -> bool {
-        self.catch_up_limit.get().is_some_and(|limit| limit.remaining_bytes == 0)
+        self.get_remaining_catch_up_bytes() == 0
     }
 
     /// Returns the size of the entries that were appended since the previous call.
@@ -166,10 +180,20 @@ impl MemoryLog {
         self.entries.push_back(entry);
     }
 
-    /// Removes the entries up to `index`, but no more than are needed to shrink the log to `target_bytes`.
-    pub fn compact_entries(&mut self, index: LogIndex, target_bytes: usize) {
+    /// Returns the lowest index up to which the entries take `size_bytes`, or else the last index.
+    pub fn find_prefix_end(&self, size_bytes: usize) -> LogIndex {
+        let mut prefix_bytes = 0;
+        let prefix = self.entries.iter().take_while(|entry| {
+            let is_included = prefix_bytes < size_bytes;
+            prefix_bytes += get_entry_bytes(entry);
+            is_included
+        });
+        self.base.index + prefix.count() as u64
+    }
+
+    /// Removes the entries up to `index`.
+    pub fn compact_entries(&mut self, index: LogIndex) {
         while self.base.index < index
-            && self.size_bytes > target_bytes
             && let Some(entry) = self.entries.pop_front()
         {
             self.base = LogPosition { term: entry.term, index: entry.index };

@@ -116,6 +116,8 @@ pub(crate) enum RaftBody {
         is_intact: bool,
         /// The sender's disk is full.
         is_full: bool,
+        /// The sender's storage has no capacity for bulk writes.
+        is_busy: bool,
     },
     Vote {
         kind: VoteKind,
@@ -240,7 +242,7 @@ impl RaftBody {
                 rejection_hint: message.reject.then_some(LogPosition { index: message.reject_hint, ..position }),
             },
             MessageType::MsgHeartbeatResponse => {
-                Self::HeartbeatResponse { can_lead: false, is_intact: false, is_full: false }
+                Self::HeartbeatResponse { can_lead: false, is_intact: false, is_full: false, is_busy: false }
             }
             MessageType::MsgRequestPreVote => create_vote(VoteKind::PreVote),
             MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => create_vote(VoteKind::Transfer),

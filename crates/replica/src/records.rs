@@ -23,6 +23,8 @@ const MAX_TOMBSTONES_PER_GROUP: usize = 8;
 pub(crate) const LOST_RANGES_RECORD_KEY: &str = "lost-ranges";
 /// The node record with the [`PartialCopy`] of each snapshot that a checkpoint holds a part of.
 pub(crate) const PARTIAL_COPIES_RECORD_KEY: &str = "partial-copies";
+/// The node record with the chunks of each store's spilled log.
+pub(crate) const SPILLED_LOGS_RECORD_KEY: &str = "spilled-logs";
 
 /// The keys of each store whose values are unknown.
 pub(crate) type StoredLostRanges = BTreeMap<StoreId, Vec<ColumnRange>>;

@@ -83,4 +83,10 @@ pub struct ReplicaStatistics {
     pub superseded_count: u64,
     /// Memory of log entries at the last tick.
     pub log_bytes: u64,
+    /// Disk space of the entries that are kept for lagging members, at the last tick.
+    pub spilled_bytes: u64,
+    /// Bytes of those entries that leaders on this node sent.
+    pub sent_spilled_bytes: u64,
+    /// Files of those entries that were missing or damaged when they were read.
+    pub failed_spill_read_count: u64,
 }

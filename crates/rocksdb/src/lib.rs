@@ -17,6 +17,7 @@ mod quarantine;
 mod read_confirmation;
 mod read_monitor;
 mod scan;
+mod spill_directory;
 mod start_reserve;
 mod status;
 mod stored_format;
@@ -41,12 +42,14 @@ use crate::engine::RocksEngine;
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;
 use crate::metadata_copy::MetadataCopy;
+use crate::spill_directory::LocalSpillDirectory;
 
 /// The entry of a data directory that holds the log, and a copy of the checkpoint metadata.
 pub const LOG_DIRECTORY_NAME: &str = "log";
 /// The entry of a data directory that holds RocksDB's files.
 pub const STORE_DIRECTORY_NAME: &str = "store";
 
+const SPILL_DIRECTORY_NAME: &str = "spill";
 const LOCK_FILE_NAME: &str = "lock";
 
 /// How table files are read and written.
@@ -103,6 +106,7 @@ pub fn open_disk(
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, lock, budget).map_err(describe_error)?),
         engine: Arc::new(engine),
+        spill_directory: Arc::new(LocalSpillDirectory(data_directory.join(SPILL_DIRECTORY_NAME))),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })
 }

@@ -304,6 +304,10 @@ impl Injection {
             self.simulation.get_world().stop_process(machine, termination);
         }
         self.simulation.sleep_for(self.duration).await;
+        if self.simulation.profile.faults.contains(&Fault::CorruptLog) {
+            // The returning machines are about to need these files. Their loss only causes snapshots.
+            self.simulation.get_world().machines.iter().for_each(|machine| machine.disk.damage_spill_files());
+        }
         for &machine in machines {
             self.simulation.get_world().start_process(machine);
             self.simulation.sleep_randomly(0.1..500.0).await;

@@ -6,8 +6,9 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::log::{LogPosition, SegmentPool};
+use crate::spill::{SpillTask, run_spill_tasks};
 use crate::storage::EventKind;
-use crate::{Engine, LogSequence, OpenError, StorageEvent, WriteBuffer};
+use crate::{Engine, LogSequence, OpenError, SpillDirectory, StorageEvent, WriteBuffer};
 
 /// Version of everything in a data directory, including the records that higher layers store; see `docs/internals/formats.md`.
 const FORMAT_VERSION: u32 = 9;
@@ -94,6 +95,7 @@ pub(crate) enum CheckpointTask {
     Release(WriteBuffer),
     MaintainSegments,
     RemoveReplacedStore,
+    Spill(Vec<SpillTask>),
 }
 
 /// Executes [`CheckpointJob`]s. Clones can run them side by side.
@@ -101,6 +103,7 @@ pub(crate) enum CheckpointTask {
 pub struct CheckpointWorker {
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) pool: Arc<SegmentPool>,
+    pub(crate) spill_directory: Arc<dyn SpillDirectory>,
 }
 
 impl CheckpointWorker {
@@ -120,6 +123,10 @@ impl CheckpointWorker {
                     tracing::warn!("cannot remove the damaged store: {error}");
                 }
                 EventKind::MaintenanceFinished(Ok(()))
+            }
+            CheckpointTask::Spill(tasks) => {
+                run_spill_tasks(&*self.spill_directory, tasks);
+                EventKind::SpillTasksFinished
             }
             CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),
         })

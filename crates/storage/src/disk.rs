@@ -17,6 +17,8 @@ pub struct Disk {
     pub file_system: Box<dyn FileSystem>,
     /// The checkpointed key-value data.
     pub engine: Arc<dyn Engine>,
+    /// The directory of spill files.
+    pub spill_directory: Arc<dyn SpillDirectory>,
     /// The restart marker, which must not be on the data disk.
     pub marker: Box<dyn MarkerStore>,
 }
@@ -74,6 +76,20 @@ pub trait File: Send {
     fn write_at(&mut self, offset: u64, data: &[u8]) -> io::Result<()>;
     /// Makes earlier writes durable.
     fn sync_data(&mut self) -> io::Result<()>;
+}
+
+/// A directory of files that are written and read whole; see [`crate::SpillFile`].
+pub trait SpillDirectory: Send + Sync {
+    /// Returns the id and length in bytes of every file.
+    fn list_spill_files(&self) -> io::Result<Vec<(u64, u64)>>;
+    /// Creates a file and syncs its `contents`. An error can leave a part of them.
+    fn write_spill_file(&self, file_id: u64, contents: &[u8]) -> io::Result<()>;
+    /// Returns the contents of a file.
+    fn read_spill_file(&self, file_id: u64) -> io::Result<Vec<u8>>;
+    /// Removes a file if it exists.
+    fn remove_spill_file(&self, file_id: u64) -> io::Result<()>;
+    /// Makes earlier creations durable.
+    fn sync_spill_directory(&self) -> io::Result<()>;
 }
 
 /// Memory that outlives the process but not a reboot, and that is not restored with the data disk.

@@ -24,6 +24,7 @@ mod popularity;
 mod probation;
 mod slot_pool;
 mod snapshot;
+mod spill;
 mod storage;
 mod store;
 mod write_buffer;
@@ -32,11 +33,12 @@ pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker, decode_forma
 pub use config::StorageConfig;
 pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
-    MarkerStore, ReadAhead, ScanStep, WriteLoad,
+    MarkerStore, ReadAhead, ScanStep, SpillDirectory, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, correct_bit};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
+pub use spill::{SpillFile, SpillRead};
 pub use storage::{
     DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority, Storage,
     StorageEvent, StorageHealth, StorageStatistics,

@@ -4,6 +4,7 @@ mod backup;
 mod bank;
 mod calls;
 mod canceled_tokens;
+mod catch_up;
 mod client;
 mod commands;
 mod connections;

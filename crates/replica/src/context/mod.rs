@@ -28,6 +28,8 @@ pub(crate) const NO_RECORD: LogSequence = LogSequence(0);
 
 /// The replicated bytes that a node with backlogged storage accepts per tick.
 const BACKLOG_BYTES_PER_TICK: i64 = 512 << 10;
+/// The unwritten spill files may exceed `log_memory_bytes` by this size.
+const SPILL_QUEUE_MARGIN_BYTES: u64 = 16 << 20;
 /// The leader transfers per tick that only restore the preferred placement.
 const OPTIONAL_TRANSFERS_PER_TICK: u32 = 4;
 
@@ -187,6 +189,12 @@ impl Context {
             && !self.disk.was_recently_slow()
             && !self.storage.get_health().is_log_blocked
             && !self.cluster.removed_nodes.contains(&self.node_id)
+    }
+
+    /// Returns whether too many entries wait to be spilled. One checkpoint can queue all that are in memory.
+    pub fn is_spill_queue_full(&self) -> bool {
+        self.storage.get_pending_spill_bytes().saturating_sub(SPILL_QUEUE_MARGIN_BYTES)
+            > self.config.log_memory_bytes as u64
     }
 
     pub fn is_log_stalled(&self) -> bool {

@@ -6,6 +6,7 @@ mod damage;
 mod dispatch;
 mod generations;
 mod leader;
+mod log_retention;
 mod oversized_copies;
 mod salvage;
 mod staging;
@@ -135,6 +136,7 @@ impl ReplicaHost {
         };
         host.load_generations();
         host.load_partial_copies();
+        host.load_spilled_logs();
         host.handle_damage();
         if !is_current {
             host.begin_node_rejoin();
@@ -401,6 +403,7 @@ impl ReplicaHost {
         }
         self.store_lost_ranges();
         self.store_partial_copies();
+        self.store_spilled_logs();
         let states: ReplicaStates =
             self.replicas.by_group.iter().map(|(&group_id, replica)| (group_id, replica.export_state())).collect();
         self.context.storage.begin_checkpoint(encode(&(&self.node_state, states)))
@@ -438,25 +441,8 @@ impl ReplicaHost {
             let excess_bytes = log_bytes - context.config.log_memory_bytes;
             self.shrink_logs(excess_bytes);
         }
+        self.limit_spilled_logs();
         self.expire_staged_snapshots();
-    }
-
-    /// Shrinks the largest logs first, since a follower that loses any entry it needs has no use for the others.
-    /// A follower's log serves only a later leadership, so it goes before a leader's. Entries that a live follower or a
-    /// running snapshot needs go last.
-    fn shrink_logs(&mut self, mut excess_bytes: usize) {
-        let get_log_bytes = |replica: &Replica| replica.core.get_log().get_size_bytes();
-        let mut replicas: Vec<_> = self.replicas.by_group.values_mut().collect();
-        replicas.sort_by_key(|replica| (replica.leadership.is_some(), Reverse(get_log_bytes(replica))));
-        for spares_live_members in [true, false] {
-            for replica in &mut replicas {
-                let leadership = replica.leadership.as_ref().filter(|_| spares_live_members);
-                let index = leadership.map_or(LogIndex::MAX, |state| state.get_compactable_index(&replica.core, true));
-                let size_bytes = get_log_bytes(replica);
-                replica.compact_log(index, size_bytes.saturating_sub(excess_bytes));
-                excess_bytes = excess_bytes.saturating_sub(size_bytes - get_log_bytes(replica));
-            }
-        }
     }
 
     fn generate_replica_id(&mut self, group_id: GroupId) -> ReplicaId {

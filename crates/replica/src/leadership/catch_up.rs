@@ -13,6 +13,9 @@ use crate::replica::Core;
 
 /// Each lagging member may receive this multiple of the bytes that the group appended in the last tick.
 const WRITE_RATE_FACTOR: usize = 2;
+/// A group's share of the node's rate grows by this factor while it sends spilled entries to members that are not busy.
+/// Those can be gigabytes, and the group has one copy fewer until they have arrived.
+const SPILLED_RATE_FACTOR: usize = 8;
 /// A tick's bytes leave in this many steps. At once, they would delay the requests that the receiver serves as a gateway.
 const STEPS_PER_TICK: u32 = 10;
 
@@ -29,6 +32,7 @@ impl Leadership {
     pub(super) fn tick_catch_up(&mut self, core: &mut Core, context: &mut Context) {
         // Otherwise long turns would lose the last steps of each tick.
         self.advance_catch_up(core, context);
+        self.send_spilled_entries(core, context);
         let was_exhausted = core.get_log().is_catch_up_limit_exhausted();
         let appended_bytes = core.raft.mut_store().take_appended_bytes();
         let mut lagging_count = 0;
@@ -43,8 +47,11 @@ impl Leadership {
         core.raft.mut_store().set_catch_up_limit(limit);
         self.catch_up_budget = CatchUpBudget::default();
         if is_limited {
+            let mut readers = self.members.iter().filter(|member| member.needs_spilled_entries(core)).peekable();
+            let is_accelerated = readers.peek().is_some() && readers.all(|member| !member.is_busy);
+            let share_factor = if is_accelerated { SPILLED_RATE_FACTOR } else { 1 };
             let size_bytes = WRITE_RATE_FACTOR * appended_bytes * lagging_count
-                + context.catch_up.take_share(&context.config, was_exhausted);
+                + share_factor * context.catch_up.take_share(&context.config, was_exhausted);
             self.catch_up_budget = CatchUpBudget { size_bytes, step_count: STEPS_PER_TICK, next_step_at: context.now };
         }
     }

@@ -11,6 +11,7 @@ mod membership;
 mod overlay;
 mod snapshot;
 mod snapshot_pacer;
+mod spilled_entries;
 mod store_copy;
 mod transfer;
 
@@ -24,6 +25,7 @@ pub use self::barrier::{BarrierToken, TermConfirmation};
 use self::catch_up::CatchUpBudget;
 pub use self::delegation::{CommitCondition, ConditionState};
 pub use self::overlay::LeaderStore;
+use self::spilled_entries::ChunkReads;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
 use crate::ReplicaEvent;
 use crate::context::Context;
@@ -44,6 +46,8 @@ struct Member {
     is_intact: bool,
     /// Its last heartbeat response showed a full disk.
     is_full: bool,
+    /// Its last heartbeat response showed no capacity for bulk writes.
+    is_busy: bool,
     /// Its node was far slower than its peers at the last tick.
     is_degraded: bool,
     /// It should get the open batch at once; see [`crate::ReplicaHost::prefer_follower`].
@@ -51,9 +55,20 @@ struct Member {
     /// The ticks for which it has been live and willing to lead, or `None` if it is not.
     eligible_ticks: Option<u32>,
     confirmed_round: u64,
+    chunk_reads: ChunkReads,
 }
 
 impl Member {
+    /// Returns the index after which the leader can send entries to this member. One with a full disk gets no spilled
+    /// entries, since only a snapshot lets it delete its obsolete store.
+    fn get_sendable_base_index(&self, core: &Core) -> LogIndex {
+        if self.is_live && self.is_full { core.get_log().get_base_index() } else { core.get_retained_base_index() }
+    }
+
+    fn needs_snapshot(&self, core: &Core) -> bool {
+        core.raft.prs().get(self.id.0).is_some_and(|progress| progress.next_idx <= self.get_sendable_base_index(core))
+    }
+
     fn mark_unreachable(&mut self) {
         self.is_live = false;
         self.eligible_ticks = None;
@@ -140,10 +155,12 @@ impl Leadership {
                     is_missing: false,
                     is_intact: false,
                     is_full: false,
+                    is_busy: false,
                     is_degraded: false,
                     is_preferred: false,
                     eligible_ticks: None,
                     confirmed_round: 0,
+                    chunk_reads: ChunkReads::default(),
                 };
                 self.members.push(member);
             }
@@ -217,7 +234,8 @@ impl Leadership {
     pub fn observe_message(&mut self, core: &Core, from: ReplicaId, body: &RaftBody) {
         let Some(member) = self.find_member_mut(from) else { return };
         match *body {
-            RaftBody::HeartbeatResponse { can_lead, is_intact, is_full } => {
+            RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy } => {
+                member.is_busy = is_busy;
                 member.is_intact = is_intact;
                 member.is_full = is_full;
                 member.eligible_ticks = can_lead.then(|| member.eligible_ticks.unwrap_or(0));
@@ -276,7 +294,7 @@ impl Leadership {
         self.commit_history.pop_front();
         self.commit_history.push_back(core.raft.raft_log.committed);
         self.log_retention_ticks = self.log_retention_ticks.saturating_sub(1);
-        let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core, false) };
+        let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core) };
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
@@ -295,18 +313,23 @@ impl Leadership {
         compactable_index
     }
 
-    /// Returns the index up to which no snapshot and no member needs entries that the log still has.
-    pub fn get_compactable_index(&self, core: &Core, ignores_dead_members: bool) -> LogIndex {
-        let base_index = core.get_log().get_base_index();
-        let member_indexes =
-            self.members.iter().filter(|member| member.is_live || !ignores_dead_members).filter_map(|member| {
-                let progress = core.raft.prs().get(member.id.0)?;
-                (progress.next_idx > base_index).then_some(progress.matched)
-            });
-        let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
+    /// Returns the index up to which no snapshot and no member needs entries that are still in memory or spilled.
+    fn get_compactable_index(&self, core: &Core) -> LogIndex {
+        let members = self.members.iter().filter(|member| !member.needs_snapshot(core));
+        let member_indexes = members.map(|member| get_matched_index(core, member.id));
         let resume_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_resume_index);
-        let resume_indexes = resume_indexes.filter(|&index| index >= base_index && !ignores_dead_members);
-        member_indexes.chain(snapshot_indexes).chain(resume_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
+        let resume_indexes = resume_indexes.filter(|&index| index >= core.get_log().get_base_index());
+        member_indexes.chain(resume_indexes).fold(self.get_evictable_index(core), LogIndex::min)
+    }
+
+    /// Returns the index up to which no running snapshot and no live member reads entries from memory.
+    pub fn get_evictable_index(&self, core: &Core) -> LogIndex {
+        let member_indexes = self.members.iter().filter(|member| member.is_live).filter_map(|member| {
+            let progress = core.raft.prs().get(member.id.0)?;
+            (progress.next_idx > core.get_log().get_base_index()).then_some(progress.matched)
+        });
+        let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
+        member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }
 
     /// Returns the time at which the open batch or paced data is due, or a quorum is late.
@@ -333,10 +356,11 @@ impl Leadership {
         self.advance_transfer(core, context);
         self.send_snapshot_chunks(core, context);
         let catch_up_deadline = self.advance_catch_up(core, context);
+        let read_deadline = self.send_spilled_entries(core, context);
         let quorum_deadline = self.advance_fanout(core, context);
         // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
         let batch_deadlines = self.batch_deadline.into_iter().flat_map(|deadline| [deadline, self.next_entry_at]);
-        let deadlines = batch_deadlines.chain(catch_up_deadline).chain(self.iterate_chunk_times());
+        let deadlines = batch_deadlines.chain(catch_up_deadline).chain(read_deadline).chain(self.iterate_chunk_times());
         deadlines.filter(|&deadline| deadline > context.now).chain(quorum_deadline).min()
     }
 

@@ -219,14 +219,13 @@ impl Leadership {
     /// Starts the transfers that are needed and ends the others.
     pub(super) fn update_snapshots(&mut self, core: &Core, context: &mut Context) {
         let base_index = core.get_log().get_base_index();
-        let is_lagging =
-            |id: ReplicaId| core.raft.prs().get(id.0).is_some_and(|progress| progress.next_idx <= base_index);
+        let lagging_members = self.members.iter().filter(|member| member.needs_snapshot(core));
+        let lagging_ids: Vec<_> = lagging_members.map(|member| member.id).collect();
         let vacant_nodes = (context.cluster.get_placement(core.group_id).iter())
             .filter(|&&node_id| self.is_serving && core.get_configuration().find_member(node_id).is_none())
             .map(|&node_id| ReplicaId::from_node(node_id));
-        let lagging_members = self.members.iter().map(|member| member.id).filter(|&id| is_lagging(id));
         let targets: Vec<_> = vacant_nodes
-            .chain(lagging_members)
+            .chain(lagging_ids.iter().copied())
             .filter(|&id| core.is_intact() && !context.cluster.is_removed(id))
             .collect();
 
@@ -235,7 +234,7 @@ impl Leadership {
                 && !matches!(sender.phase, Phase::Backoff(0))
                 && sender.get_pinned_index().is_none_or(|index| index >= base_index)
         });
-        let is_working = |id| self.is_live(core, id) && (id == core.id || !is_lagging(id));
+        let is_working = |id| self.is_live(core, id) && (id == core.id || !lagging_ids.contains(&id));
         let working_count = core.get_configuration().voters.iter().filter(|&&id| is_working(id)).count();
         let lacks_quorum = !core.get_configuration().has_quorum(is_working);
         let is_urgent = |target| lacks_quorum && core.get_configuration().is_voter(target);

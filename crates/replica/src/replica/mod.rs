@@ -9,6 +9,7 @@ mod inbound;
 mod reconfiguration;
 mod rejoin;
 mod repair;
+mod spill;
 
 use std::mem;
 
@@ -29,6 +30,7 @@ use crate::lost_ranges::{ColumnRange, LostRanges};
 use crate::message::{Body, RaftBody};
 use crate::records::{HardState, Record, ReplicaState, VoteFloors};
 use crate::spaces::StoreId;
+use crate::spilled_log::SpilledLog;
 use crate::{GroupStatus, ReplicaEvent, Role};
 
 const MAX_IN_FLIGHT_APPENDS: usize = 32;
@@ -44,6 +46,7 @@ pub(crate) struct Core {
     /// A restart before this checkpoint is durable finds repaired keys lost again.
     pub repair_checkpoint: CheckpointId,
     pub raft: Raft,
+    pub spilled_log: SpilledLog,
     /// The last record that changed the term or the vote.
     pub term_sequence: LogSequence,
     /// The end of the replica's first turn, or of the last that logged a non-empty entry. `None` during such a turn.
@@ -159,6 +162,7 @@ impl Replica {
                 lost_ranges: LostRanges::default(),
                 repair_checkpoint: CheckpointId(0),
                 raft,
+                spilled_log: SpilledLog::default(),
                 term_sequence: NO_RECORD,
                 last_entry_time: None,
                 has_logged_entry: false,
@@ -245,7 +249,8 @@ impl Replica {
             let required = match &mut body {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,
-                RaftBody::HeartbeatResponse { can_lead, is_intact, is_full } => {
+                RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy } => {
+                    *is_busy = context.storage.is_near_backlog() || context.storage.get_health().is_backlogged;
                     *is_full = context.storage.get_health().is_full;
                     *is_intact = self.core.is_durably_intact(context);
                     *can_lead = self.core.can_accept_handoff(context)
@@ -347,13 +352,7 @@ impl Replica {
             self.tick_follower(context);
         }
         self.repair_receiver.handle_tick(context);
-        self.compact_log(self.compactable_index, 0);
-    }
-
-    /// Removes applied entries up to `index` until the log has shrunk to `target_bytes`.
-    pub fn compact_log(&mut self, index: LogIndex, target_bytes: usize) {
-        let index = index.min(self.core.raft.raft_log.applied);
-        self.core.raft.mut_store().compact_entries(index, target_bytes);
+        self.compact_logs(context);
     }
 
     /// Does the work that the turn's inputs made due, and returns the time of the next work that needs no input.

@@ -7,4 +7,5 @@ mod random_faults;
 mod rejoin;
 mod repair;
 mod replication;
+mod spilled_entries;
 mod stalled_store;

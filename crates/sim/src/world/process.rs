@@ -228,6 +228,8 @@ impl ShardThread {
             ("node degraded", metrics.degradation_count),
             ("leader transfer", replica.transfer_count),
             ("snapshot installed", replica.installed_snapshot_count),
+            ("spilled bytes sent", replica.sent_spilled_bytes),
+            ("spill file unreadable", replica.failed_spill_read_count),
             ("disk superseded by its copy", replica.superseded_count),
             ("damaged range found", metrics.storage.damaged_range_count),
             ("replica repaired", replica.finished_repair_count),

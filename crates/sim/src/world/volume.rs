@@ -61,6 +61,11 @@ impl Volume {
         self.disks.iter().for_each(MemoryDisk::erase_last_log_frame);
     }
 
+    /// Damages one spill file of each shard.
+    pub fn damage_spill_files(&self) {
+        self.disks.iter().for_each(MemoryDisk::damage_spill_file);
+    }
+
     pub fn lose_power(&self) {
         self.disks.iter().for_each(MemoryDisk::lose_power);
     }

@@ -6,6 +6,7 @@
 mod damage;
 mod engine;
 mod file_system;
+mod spill_directory;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,6 +17,7 @@ use damage::DamageReports;
 use engine::EngineContents;
 use file_system::MemoryFile;
 use parking_lot::Mutex;
+use spill_directory::MemorySpillFile;
 
 use crate::{BackgroundStatistics, Disk, MarkerStore};
 
@@ -26,6 +28,7 @@ pub struct DiskImage {
     /// The file number and the block indexes of the last frame that was written.
     last_frame: (u64, Range<usize>),
     engine: Arc<EngineContents>,
+    spill_files: BTreeMap<u64, MemorySpillFile>,
 }
 
 struct DiskState {
@@ -50,6 +53,7 @@ impl DiskState {
         self.reserve_bytes.0
             + self.replaced_store_bytes
             + self.image.engine.size_bytes
+            + self.image.spill_files.values().map(|file| file.contents.len() as u64).sum::<u64>()
             + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
     }
 
@@ -92,7 +96,12 @@ impl MemoryDisk {
     pub fn create_disk(&self) -> Disk {
         self.0.lock().remaining_operation_count = None;
         self.0.lock().damage_reports = Arc::default();
-        Disk { file_system: Box::new(self.clone()), engine: Arc::new(self.clone()), marker: Box::new(self.clone()) }
+        Disk {
+            file_system: Box::new(self.clone()),
+            engine: Arc::new(self.clone()),
+            spill_directory: Arc::new(self.clone()),
+            marker: Box::new(self.clone()),
+        }
     }
 
     /// Makes every write, sync and marker update fail once `operation_count` more of them have succeeded.
@@ -104,6 +113,7 @@ impl MemoryDisk {
     pub fn lose_power(&self) {
         let state = &mut *self.0.lock();
         state.image.files.retain(|_, file| file.lose_power(&mut state.rng));
+        state.image.spill_files.retain(|_, file| file.lose_power(&mut state.rng));
         state.markers.clear();
     }
 

@@ -74,7 +74,7 @@ pub struct StorageStatistics {
     pub task_bytes: u64,
     /// Memory of the active and frozen write buffers.
     pub write_buffer_bytes: u64,
-    /// Disk space of the log and the engine.
+    /// Disk space of the log, the engine and the spill files.
     pub used_disk_bytes: u64,
     /// Free space of the volume.
     pub free_disk_bytes: u64,
@@ -163,7 +163,9 @@ impl Storage {
             reserved_cache_bytes: self.memory_budget.get_reserved_bytes() + self.memory_budget.get_task_bytes(),
             task_bytes: self.memory_budget.get_task_bytes(),
             write_buffer_bytes: self.measure_write_buffers(),
-            used_disk_bytes: self.pool.get_size_bytes() + self.engine_status.used_bytes,
+            used_disk_bytes: self.pool.get_size_bytes()
+                + self.engine_status.used_bytes
+                + self.maintenance.get_spill_queue().get_disk_bytes(),
             free_disk_bytes: self.disk_usage.free_bytes,
             total_disk_bytes: self.disk_usage.total_bytes,
             ..self.counters

@@ -13,6 +13,7 @@ mod maintenance;
 mod memory_budget;
 mod open;
 mod prefetch;
+mod spill_files;
 mod worker_state;
 
 use std::mem;
@@ -45,6 +46,9 @@ const MAX_RECLAIM_PERIOD_COUNT: u64 = 8;
 /// Ticks after which any change is checkpointed. Nothing verifies the log, so no data depends on an old frame.
 const MAX_CHECKPOINT_INTERVAL_TICKS: u64 = 6_000;
 
+/// A checkpoint waits at most this many ticks for the spill files that were created before it began.
+const MAX_SPILL_WAIT_TICKS: u64 = 20;
+
 /// The outcome of a job, for [`Storage::handle_event`].
 pub struct StorageEvent(pub(crate) EventKind);
 
@@ -52,6 +56,7 @@ pub(crate) enum EventKind {
     LogWritten(LogJob, Result<LogProgress, StorageError>),
     CheckpointWritten(Result<(), StorageError>),
     MaintenanceFinished(Result<(), StorageError>),
+    SpillTasksFinished,
     Prefetched(Box<PrefetchJob>),
 }
 
@@ -145,6 +150,7 @@ impl Storage {
     pub fn begin_checkpoint(&mut self, state: Bytes) -> Option<CheckpointId> {
         let position = self.log_writer.get_progress().position;
         let id = self.checkpointer.begin_checkpoint(self.get_appended_sequence(), position, state)?;
+        self.maintenance.get_spill_queue().set_barrier();
         self.layers.frozen = mem::take(&mut self.layers.active);
         Some(id)
     }
@@ -166,13 +172,17 @@ impl Storage {
     }
 
     /// Returns the next job for a checkpoint worker. At most two are in flight: a checkpoint, which takes seconds, and
-    /// the maintenance of log segments and buffers.
+    /// the maintenance of log segments, buffers and spill files.
     pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
         if self.get_failure().is_some() {
             return None;
         }
         if let Some(task) = self.maintenance.take_task(&self.pool) {
             return Some(CheckpointJob(task));
+        }
+        let may_wait = self.checkpointer.get_backlog().tick_count < MAX_SPILL_WAIT_TICKS;
+        if may_wait && !self.maintenance.get_spill_queue().is_barrier_passed() {
+            return None;
         }
         let checkpoint = self.checkpointer.take_job(self.get_synced_sequence())?;
         let released_buffers = mem::take(&mut *self.maintenance.get_released_buffers().lock());
@@ -205,6 +215,7 @@ impl Storage {
                 self.latch_fatal_error(&result);
                 self.maintenance.finish_task(&result);
             }
+            EventKind::SpillTasksFinished => self.maintenance.finish_spill_job(),
             EventKind::Prefetched(job) => self.finish_prefetch(*job),
         }
     }

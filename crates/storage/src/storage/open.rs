@@ -58,7 +58,7 @@ impl Storage {
     }
 
     fn recover_disk(disk: Disk, config: StorageConfig, summarize: Option<Summarize>) -> Result<Opened, OpenError> {
-        let Disk { file_system, engine, marker } = disk;
+        let Disk { file_system, engine, spill_directory, marker } = disk;
         let files = file_system.list_files().and_then(|files| file_system.sync_directory().map(|()| files));
         let files = BTreeMap::from_iter(files.map_err(|error| StorageError::from_io("cannot list the log", &error))?);
         let checkpoint = match engine.read_metadata()? {
@@ -120,7 +120,10 @@ impl Storage {
         if !is_current {
             log_worker.remove_marker()?;
         }
-        let checkpoint_worker = CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool) };
+        let spill_files = spill_directory.list_spill_files();
+        let spill_files = spill_files.inspect_err(|error| tracing::warn!("cannot list the spill files: {error}"));
+        let checkpoint_worker =
+            CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool), spill_directory };
         let mut storage = Self {
             layers: Layers {
                 active: WriteBuffer::default(),
@@ -135,7 +138,7 @@ impl Storage {
             prefetches: Default::default(),
             log_writer: LogWriter::new(next_batch, log_progress, !log.records.is_empty()),
             checkpointer: Checkpointer::new(&checkpoint, log.size_bytes),
-            maintenance: Maintenance::default(),
+            maintenance: Maintenance::new(spill_files.unwrap_or_default()),
             memory_budget: MemoryBudget::new(&config),
             config,
             engine,

@@ -1,0 +1,80 @@
+//! Decides whether a replica keeps the entries that leave its memory.
+
+use coppicedb_protocol::LogIndex;
+
+use super::{Core, Replica};
+use crate::context::Context;
+
+/// Bounds the size of the checkpoint state, which lists every chunk.
+const MAX_CHUNK_COUNT: usize = 8_192;
+
+impl Core {
+    /// Returns the index after which every entry is in memory or spilled.
+    pub fn get_retained_base_index(&self) -> LogIndex {
+        self.spilled_log.get_base_index().unwrap_or(LogIndex::MAX).min(self.get_log().get_base_index())
+    }
+
+    /// Returns the size of missed entries above which a snapshot copies at most 1.5 times as much.
+    fn compute_spill_limit_bytes(&self, context: &Context) -> u64 {
+        let store_bytes = context.storage.estimate_disk_bytes(&self.store_id.get_spaces());
+        (store_bytes / 3 * 2).max(context.config.min_spill_limit_bytes)
+    }
+
+    /// Spills at least the applied entries up to `min_index`.
+    pub fn spill_entries(&mut self, context: &mut Context, min_index: LogIndex) {
+        let (log, applied_index) = (self.raft.store(), self.raft.raft_log.applied);
+        let chunk_bytes = context.config.compute_spill_chunk_bytes();
+        self.spilled_log.append_entries(&mut context.storage, log, min_index, applied_index, chunk_bytes);
+    }
+
+    pub fn drop_spilled_log(&mut self, reason: &str) {
+        if !self.spilled_log.is_empty() {
+            let (group_id, size_bytes) = (self.group_id, self.spilled_log.get_size_bytes());
+            tracing::info!(%group_id, size_bytes, reason, "dropping the entries that were kept for a lagging member");
+            self.spilled_log.remove_chunks(LogIndex::MAX);
+        }
+    }
+}
+
+impl Replica {
+    /// Removes the entries that no member needs, and a spilled log that has exceeded its limit.
+    pub(super) fn compact_logs(&mut self, context: &Context) {
+        let core = &mut self.core;
+        let applied_index = core.raft.raft_log.applied;
+        let index = self.compactable_index.min(applied_index);
+        core.raft.mut_store().compact_entries(index);
+        core.spilled_log.remove_chunks(index);
+        let Some(last_index) = core.spilled_log.get_last_index() else { return };
+        let indexes = [core.get_log().get_base_index(), last_index, applied_index];
+        assert!(indexes.is_sorted(), "the spilled log of group_id={} has indexes={indexes:?}", core.group_id);
+        if core.spilled_log.get_size_bytes() > core.compute_spill_limit_bytes(context) {
+            core.drop_spilled_log("a snapshot is about as small");
+        } else if core.spilled_log.count_chunks() > MAX_CHUNK_COUNT {
+            core.drop_spilled_log("they take too many files");
+        }
+    }
+
+    /// Removes applied entries up to `max_index` from memory until `size_bytes` are freed. Spills them first if a
+    /// member can use them.
+    pub fn evict_entries(&mut self, context: &mut Context, max_index: LogIndex, size_bytes: usize) {
+        let core = &mut self.core;
+        let log = core.get_log();
+        let index = log.find_prefix_end(size_bytes).min(max_index).min(core.raft.raft_log.applied);
+        if index <= log.get_base_index() {
+            return;
+        }
+        // A leader announces zero for a member that has not answered it yet.
+        let has_needed_entries = self.compactable_index == 0 || self.compactable_index >= log.get_base_index();
+        let should_start = || {
+            has_needed_entries
+                && context.storage.compute_spill_headroom_bytes() > 0
+                && log.get_size_bytes() as u64 <= core.compute_spill_limit_bytes(context)
+        };
+        if context.is_spill_queue_full() {
+            core.drop_spilled_log("the disk is too slow");
+        } else if !core.spilled_log.is_empty() || should_start() {
+            core.spill_entries(context, index);
+        }
+        core.raft.mut_store().compact_entries(index);
+    }
+}
