@@ -207,7 +207,7 @@ fn generate_replica_config(rng: &mut Rng) -> ReplicaConfig {
         max_batch_bytes: choose_magnitude(rng, 300.0..1e6) as usize,
         max_uncommitted_entries: rng.u64(1..=8),
         max_uncommitted_bytes: choose_magnitude(rng, 10e3..16e6) as usize,
-        log_memory_bytes: choose_magnitude(rng, 20e3..4e6) as usize,
+        log_memory_bytes: choose_magnitude(rng, 3e3..4e6) as usize,
         min_spill_limit_bytes: choose_magnitude(rng, 10e3..100e6) as u64,
         snapshot_chunk_bytes: choose_magnitude(rng, 2e3..200e3) as usize,
         snapshot_bytes_per_second: choose_magnitude(rng, 500e3..50e6) as u64,

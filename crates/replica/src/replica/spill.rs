@@ -45,7 +45,7 @@ impl Replica {
         core.raft.mut_store().compact_entries(index);
         core.spilled_log.remove_chunks(index);
         let Some(last_index) = core.spilled_log.get_last_index() else { return };
-        let indexes = [core.get_log().get_base_index(), last_index, applied_index];
+        let indexes = [core.get_retained_base_index(), core.get_log().get_base_index(), last_index, applied_index];
         assert!(indexes.is_sorted(), "the spilled log of group_id={} has indexes={indexes:?}", core.group_id);
         if core.spilled_log.get_size_bytes() > core.compute_spill_limit_bytes(context) {
             core.drop_spilled_log("a snapshot is about as small");

@@ -136,7 +136,8 @@ fn test_damaged_spill_file_causes_a_snapshot() {
     }
 }
 
-/// One of the files has entries on both sides of the base of the log in memory.
+/// One of the files has entries on both sides of the base of the log in memory. After its failed read, the remaining
+/// files begin after that base.
 #[test]
 fn test_follower_recovers_after_the_loss_of_any_one_spill_file() {
     for file_index in 0.. {
@@ -145,12 +146,12 @@ fn test_follower_recovers_after_the_loss_of_any_one_spill_file() {
         while count_files(&cluster, 0) < 3 {
             write_value(&mut cluster, 300);
         }
+        cluster.wait_until(|cluster| cluster.get_host(0).begin_checkpoint().is_some());
         cluster.run_for(SECOND);
         let disk = &cluster.machines[0].disk;
         let Some(&(file_id, _)) = disk.list_spill_files().unwrap().get(file_index) else { break };
         disk.remove_spill_file(file_id).unwrap();
         cluster.start_machine(2);
-        cluster.get_host(0).begin_checkpoint();
         cluster.verify_groups();
     }
 }

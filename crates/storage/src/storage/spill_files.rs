@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::{SpillFile, Storage};
 
-/// Spill files leave this fraction of the volume free, and at least twice the reserve.
+/// Spill files leave this fraction of the volume free for compactions, or the size of the store if that is less, as on a
+/// volume that other programs have filled. They always leave twice the reserve.
 const MIN_FREE_DIVISOR: u64 = 10;
 
 impl Storage {
@@ -33,7 +34,8 @@ impl Storage {
     pub fn compute_spill_headroom_bytes(&self) -> i64 {
         let (usage, queue) = (self.disk_usage, self.maintenance.get_spill_queue());
         let reserved_bytes = usage.limit_reserve(self.config.reserved_disk_bytes);
-        let min_free_bytes = (usage.total_bytes / MIN_FREE_DIVISOR).max(2 * reserved_bytes);
+        let compaction_bytes = (usage.total_bytes / MIN_FREE_DIVISOR).min(self.engine_status.used_bytes);
+        let min_free_bytes = compaction_bytes.max(2 * reserved_bytes);
         let free_bytes = usage.free_bytes.saturating_add(queue.get_pending_removal_bytes());
         i64::try_from(free_bytes).unwrap_or(i64::MAX) - (min_free_bytes + queue.get_pending_write_bytes()) as i64
     }
