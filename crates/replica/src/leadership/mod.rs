@@ -197,7 +197,7 @@ impl Leadership {
     /// Returns whether `id` lags by at most an election timeout, and so counts as a copy. A distant member does,
     /// although it is never caught up while the group writes.
     pub fn is_in_sync(&self, core: &Core, id: ReplicaId) -> bool {
-        self.has_entry(core, id, self.commit_history[0].max(core.get_log().get_base_index()))
+        self.has_entry(core, id, self.commit_history[0].max(core.get_retained_base_index()))
     }
 
     /// Returns whether the learner `id` is in sync, and holds the entry of the current configuration.
