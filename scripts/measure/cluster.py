@@ -32,6 +32,7 @@ def create_parser(description: str | None, memory_mib: int = 2048) -> argparse.A
     """Returns a parser with the flags that all measurements share."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--binary", default="target/release/coppice", help="the program to measure")
+    parser.add_argument("--bench-binary", help="the program that generates the load; --binary if absent")
     parser.add_argument("--server-cores", default="0-5", help="cores of the nodes, in the syntax of taskset")
     parser.add_argument("--client-cores", default="6-11", help="cores of the load generator; empty for any")
     parser.add_argument("--client-threads", type=int, default=4, help="threads of the load generator")
@@ -179,7 +180,8 @@ class Cluster(LocalCluster[Node]):
 
     def start_bench(self, arguments: str) -> subprocess.Popen[str]:
         """Starts `coppice bench` with the space-separated `arguments`."""
-        command = [*pin_command(self.options.client_cores), self.options.binary, "bench", *arguments.split()]
+        binary = self.options.bench_binary or self.options.binary
+        command = [*pin_command(self.options.client_cores), binary, "bench", *arguments.split()]
         command += [f"--threads={self.options.client_threads}", *self.credential_flags]
         command += ["--endpoints=" + ",".join(self.endpoints)]
         with (self.directory / "bench.log").open("w") as log_file:

@@ -72,7 +72,7 @@ def measure_fault(cluster: Cluster, rate: float, name: str) -> None:
     end_time = return_time + (REPAIR_SECONDS if name == "loss" else RETURN_SECONDS)
     bench = cluster.start_bench(
         f"purlane --rate={rate:.0f} --duration={end_time - start_time} --start-at={start_time} "
-        "--concurrency=8192 --max-backlog=5"
+        "--concurrency=8192 --max-backlog=5 --skip-busy-endpoints"
     )
     *_, survivor, victim = sorted(cluster.nodes, key=lambda node: node.read_metric("led_groups"))
     probes = [WriteProbe(survivor, f"probe-{index}") for index in range(PROBE_TABLE_COUNT)]

@@ -30,6 +30,7 @@ def read_values(node: Node) -> Values:
     values, process_directory = defaultdict(float, node.read_metrics()), Path(f"/proc/{node.process.pid}")
     values["rss_bytes"] = 1024 * read_field(process_directory / "status", "VmRSS")
     values["peak_rss_bytes"] = 1024 * read_field(process_directory / "status", "VmHWM")
+    values["written_bytes"] = read_field(process_directory / "io", "write_bytes")
     for thread in (process_directory / "task").iterdir():
         with suppress(OSError):
             name = (thread / "comm").read_text().strip()

@@ -325,6 +325,8 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
     subprocess.run([*client, "create"], check=True)
     subprocess.run([*bench, "--phases=create,fill"], check=True, stdout=subprocess.DEVNULL)
     bench += ["--phases=run,verify", "--rate=200", "--concurrency=128", f"--duration={PURLANE_SECONDS}"]
+    # A paused node would otherwise collect every connection, and the other nodes would get no load.
+    bench += ["--skip-busy-endpoints"]
     with (directory / "purlane.log").open("wb") as log:
         processes = [subprocess.Popen([*bench, "--setup-timeout=180"], stdout=log, stderr=log)]
     try:

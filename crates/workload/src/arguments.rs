@@ -68,6 +68,12 @@ pub struct BenchArguments {
     /// URLs that are used only while none of --endpoints answers.
     #[arg(long, env = "COPPICE_BENCH_FALLBACK_ENDPOINTS", value_delimiter = ',')]
     pub fallback_endpoints: Vec<String>,
+    /// Skips an endpoint that has many more requests in flight than the others, as a load balancer does.
+    // It keeps a silent node from collecting every request in flight before the first timeout. It is off because SDKs
+    // do not do it, and it hides a node's stalls; turn it on for clients behind a load balancer while nodes fail
+    // (journal/decisions/820-endpoints-in-rotation.md).
+    #[arg(long, env = "COPPICE_BENCH_SKIP_BUSY_ENDPOINTS")]
+    pub skip_busy_endpoints: bool,
     /// An AWS credentials file [default: the AWS_* variables, else dummy keys].
     #[arg(long, env = "COPPICE_CREDENTIALS_FILE")]
     pub credentials_file: Option<PathBuf>,

@@ -157,6 +157,10 @@ fn test_api_port_serves_tls() {
     let endpoint = format!("--endpoint https://localhost:{}", sandbox.first_port);
     sandbox.expect_success(&format!("init {endpoint} --ca-file certificate.pem"));
     sandbox.expect_failure(&format!("status {endpoint}"), "certificate");
+    // The timeout exceeds that of the test, so a retried request would fail it.
+    let bench = "bench purlane --setup-timeout 3600";
+    sandbox.expect_failure(&format!("{bench} {endpoint}"), "the TLS handshake failed");
+    sandbox.expect_failure(&format!("{bench} --endpoint {}", sandbox.get_url(0)), "the server uses TLS");
     assert_eq!(send_get(&sandbox.get_url(0), "/health"), None);
 }
 

@@ -56,7 +56,6 @@ impl Bench<'_> {
             arguments.endpoints.join(",")
         );
         run_task(async || {
-            context.endpoints[0].check_handshake().await?;
             let client = Client::new(context);
             if let Some(table) = arguments.get_history_table() {
                 client.create_table(&table).await?;

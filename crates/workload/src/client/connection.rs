@@ -17,6 +17,17 @@ const INITIAL_READ_BYTES: usize = 16 << 10;
 /// Twice DynamoDB's largest response.
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
 const PROBE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+/// The content type and the major version of a TLS alert (RFC 8446, section 5.1).
+const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
+
+/// The server answers, but it and the client disagree about TLS.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TlsError {
+    #[error("the TLS handshake failed: {0}; check the endpoint's scheme and host, and --ca-file")]
+    Handshake(io::Error),
+    #[error("the server uses TLS, but the endpoint's scheme is http://; use https://, and --ca-file if needed")]
+    PlainRequest,
+}
 
 pub(crate) struct Endpoint {
     /// The value of the `host` header.
@@ -41,18 +52,6 @@ impl Endpoint {
         Ok(Self { authority: authority.to_string(), addresses: addresses.collect(), tls_target })
     }
 
-    /// Fails if the server answers, but TLS refuses it, which no retry changes.
-    pub async fn check_handshake(&self) -> Result<()> {
-        let Some(tls_target) = &self.tls_target else { return Ok(()) };
-        match tokio::time::timeout(PROBE_TIMEOUT, Stream::open_connection(&self.addresses, Some(tls_target))).await {
-            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => Err(error).context(format!(
-                "the TLS handshake with endpoint={} failed; check its scheme and host, and --ca-file",
-                self.authority
-            )),
-            _ => Ok(()),
-        }
-    }
-
     pub fn refuses_connections(&self) -> bool {
         self.addresses.iter().all(|address| {
             let result = std::net::TcpStream::connect_timeout(address, PROBE_TIMEOUT);
@@ -72,11 +71,13 @@ pub(super) struct ConnectionPool {
 
 impl ConnectionPool {
     /// Returns the most recently used connection, or a new one.
-    pub async fn take_stream(&self, endpoint: &Endpoint) -> io::Result<Stream> {
+    pub async fn take_stream(&self, endpoint: &Endpoint) -> Result<Stream> {
         if let Some(stream) = self.pop_open_stream() {
             return Ok(stream);
         }
-        Stream::open_connection(&endpoint.addresses, endpoint.tls_target.as_ref()).await
+        Stream::open_connection(&endpoint.addresses, endpoint.tls_target.as_ref()).await.map_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData { TlsError::Handshake(error).into() } else { error.into() }
+        })
     }
 
     /// Skips connections that the server closed while they were idle.
@@ -120,6 +121,7 @@ pub(super) async fn exchange_messages(
 }
 
 fn parse_response_head(bytes: &[u8]) -> Result<Option<ResponseHead>> {
+    ensure!(!bytes.starts_with(&TLS_ALERT_PREFIX), TlsError::PlainRequest);
     let mut headers = [httparse::EMPTY_HEADER; 24];
     let mut response = httparse::Response::new(&mut headers);
     let httparse::Status::Complete(body_offset) = response.parse(bytes)? else {

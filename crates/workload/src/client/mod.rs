@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use buffer::PooledBuffer;
 pub(crate) use connection::Endpoint;
-use connection::{ConnectionPool, exchange_messages};
+use connection::{ConnectionPool, TlsError, exchange_messages};
 pub(crate) use error::CallError;
 use error::{Certainty, TryError};
 use signing::RequestSigner;
@@ -38,6 +38,8 @@ const MAX_EXCESS_IN_FLIGHT: u32 = 4;
 const SETUP_MAX_ATTEMPTS: u32 = 1000;
 /// From this try on, a set-up call also uses the fallback endpoints: a gateway may answer and yet reach no leader.
 const SETUP_FALLBACK_ATTEMPT: u32 = 4;
+/// The type of a try's error for a [`TlsError`]. It is caused by the flags, so a set-up call is not retried.
+const TLS_ERROR_NAME: &str = "TlsError";
 const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The reusable buffers of one call.
@@ -191,7 +193,8 @@ impl Client {
             let Err(error) = self.send_request(endpoint_index, request, exchange).await else { return Ok(()) };
             certainty = certainty.max(error.certainty);
             let has_time = setup_deadline.is_none_or(|deadline| Instant::now() < deadline);
-            let will_retry = error.is_retryable() && attempt < max_attempts && has_time;
+            let is_setup_error = setup_deadline.is_some() && error.name == TLS_ERROR_NAME;
+            let will_retry = error.is_retryable() && attempt < max_attempts && has_time && !is_setup_error;
             if setup_deadline.is_none() && !error.is_failed_condition() {
                 lock_mutex(&self.context.error_counts).count_error(&error.name, error.status, will_retry);
             }
@@ -215,10 +218,9 @@ impl Client {
             .unwrap_or((previous_index + 1) % self.pools.len())
     }
 
-    /// Returns the next of the first `count` endpoints that is neither avoided nor much busier than the least busy one.
+    /// Returns the next of the first `count` endpoints that is not avoided. One try at a time probes an avoided endpoint.
     ///
-    /// A silent endpoint would otherwise collect every request in flight long before its first timeout. One try at a
-    /// time probes an avoided endpoint.
+    /// With `--skip-busy-endpoints`, it must also not be much busier than the least busy one.
     fn find_endpoint(&self, previous_index: usize, count: usize) -> Option<usize> {
         let indexes = (1..=count).map(|offset| (previous_index + offset) % count);
         let usable_pools =
@@ -227,7 +229,8 @@ impl Client {
         let is_selectable = |&index: &usize| {
             let pool = &self.pools[index];
             let Some(deadline) = pool.avoid_until.get() else {
-                return pool.in_flight_count.get() <= min_count.unwrap_or_default() + MAX_EXCESS_IN_FLIGHT;
+                let is_busy = pool.in_flight_count.get() > min_count.unwrap_or_default() + MAX_EXCESS_IN_FLIGHT;
+                return !(is_busy && self.context.arguments.skip_busy_endpoints);
             };
             let now = Instant::now();
             if deadline <= now {
@@ -270,6 +273,7 @@ impl Client {
                     status => Err(TryError::from_response(status, &exchange.response[head.body_offset..])),
                 };
             }
+            Ok(Err(error)) if error.is::<TlsError>() => (TLS_ERROR_NAME, error.to_string()),
             Ok(Err(error)) => ("ConnectionError", error.to_string()),
             Err(_) => ("ClientTimeout", format!("no response within timeout={timeout:?}")),
         };

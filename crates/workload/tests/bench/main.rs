@@ -271,17 +271,27 @@ fn test_calls_move_away_from_dead_endpoint() {
     assert!(summary.errors.connection_error_count > 0 && summary.headline.failed_call_count == 0, "{summary}");
 }
 
-#[test]
-fn test_silent_endpoint_does_not_collect_all_requests() {
+/// Returns the number of tries that timed out, when 64 clients use a working endpoint and a silent one.
+fn count_timeouts_beside_silent_endpoint(extra_flags: &str) -> u64 {
     let server = MockServer::start_server(Fault::None);
     run_small_bench(&server, "hot-item --phases create,fill");
     // The kernel accepts connections for this listener, and nothing answers them.
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let flags = "--phases run --threads 1 --concurrency 64 --duration 1 --request-timeout 2 --in-doubt-delay 0.1";
-    let summary =
-        try_command(&server, &format!("hot-item {flags} --endpoints http://{}", listener.local_addr().unwrap()));
-    let timeout_count = summary.unwrap().errors.by_type["ClientTimeout"];
+    let command = format!("hot-item {flags} {extra_flags} --endpoints http://{}", listener.local_addr().unwrap());
+    try_command(&server, &command).unwrap().errors.by_type["ClientTimeout"]
+}
+
+#[test]
+fn test_silent_endpoint_does_not_collect_all_requests_if_busy_endpoints_are_skipped() {
+    let timeout_count = count_timeouts_beside_silent_endpoint("--skip-busy-endpoints");
     assert!(timeout_count < 40, "timeout_count={timeout_count}");
+}
+
+#[test]
+fn test_busy_endpoint_keeps_its_share_of_the_rotation() {
+    let timeout_count = count_timeouts_beside_silent_endpoint("");
+    assert!(timeout_count >= 40, "timeout_count={timeout_count}");
 }
 
 #[test]
