@@ -15,6 +15,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 pub struct MemoryGroupStore {
     /// The result of [`GroupStore::is_disk_full`].
     pub is_disk_full: bool,
+    /// The calls of [`GroupStore::scan`] so far. Each is a seek in a real store.
+    pub scan_count: usize,
     columns: [BTreeMap<Key, Bytes>; Column::COUNT as usize],
     write_index: LogIndex,
     term: Term,
@@ -53,6 +55,7 @@ impl GroupStore for MemoryGroupStore {
         direction: Direction,
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) {
+        self.scan_count += 1;
         let mut entries = self.get_column(column).range::<Key, _>(&range.start..&range.end);
         match direction {
             Direction::Forward => entries.all(|(key, value)| visitor(key, value)),

@@ -11,6 +11,7 @@ mod filter;
 mod index;
 mod maintenance;
 mod prefetch;
+mod recent_records;
 mod record;
 mod replay_records;
 mod segment;
@@ -28,6 +29,7 @@ use crate::layout::{LEDGER_RECORDS, REPLAY_RECORDS, RETRY_RECORDS};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, MonotonicTime, Timestamp, encode_into, iterate_stored};
 use index::RecordIndex;
+use recent_records::RecentRecords;
 use record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, encode_sequence};
 use segment::Summary;
 use shared_chunks::ChunkCache;
@@ -65,6 +67,7 @@ pub(crate) struct RetentionLog {
     index: RecordIndex,
     next_expiry_ms: u64,
     chunk_cache: ChunkCache,
+    recent_records: RecentRecords,
 }
 
 /// Reads records of a log, and adds records with one position and expiry time.
@@ -81,12 +84,23 @@ impl RecordWriter<'_> {
     }
 
     /// `may_replace` must be set if `id` can have a record with other content, or one that this renews.
-    fn write_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) {
+    fn write_record(&mut self, id: RecordId, content: Retained, may_replace: bool) {
+        let record = self.build_record(id, content, may_replace);
+        self.log.append_record(self.store, &record);
+    }
+
+    /// Like [`Self::write_record`], for a small record that is read again soon after `elapsed_ms`.
+    fn write_recent_record(&mut self, id: RecordId, content: Retained, may_replace: bool, elapsed_ms: u64) {
+        let (sequence, record) = (self.log.index.get_end_sequence(), self.build_record(id, content, may_replace));
+        self.log.append_record(self.store, &record);
+        self.log.recent_records.add_record(sequence, record, elapsed_ms);
+    }
+
+    fn build_record(&mut self, id: RecordId, mut content: Retained, may_replace: bool) -> Record {
         if may_replace && let Some((_, previous)) = self.log.read_record(self.store, id) {
             content = previous.create_replacement(content);
         }
-        let header = RecordHeader { id, position: self.position, expiry_ms: self.expiry_ms };
-        self.log.append_record(self.store, &(header, content));
+        (RecordHeader { id, position: self.position, expiry_ms: self.expiry_ms }, content)
     }
 }
 
@@ -114,6 +128,7 @@ impl RetentionLog {
             index,
             next_expiry_ms: 0,
             chunk_cache: ChunkCache::default(),
+            recent_records: RecentRecords::default(),
         }
     }
 
@@ -172,6 +187,9 @@ impl RetentionLog {
         let mut record = None;
         while record.is_none() {
             sequence = self.index.find_sequence(store, id.compute_hash(), sequence)?;
+            if let Some(record) = self.recent_records.find_record(sequence, id) {
+                return Some(record);
+            }
             store.scan(self.column, &build_range_from(sequence), Direction::Forward, &mut |_, value| {
                 record = iterate_stored::<Record>(value).filter(|(header, _)| header.id == id).last();
                 false
@@ -183,6 +201,7 @@ impl RetentionLog {
     /// Drops expired records when a step is due. It then returns the attempt floor, which the caller logs together
     /// with the elapsed time.
     fn expire_records(&mut self, store: &mut dyn GroupStore, elapsed_ms: u64) -> Option<Timestamp> {
+        self.recent_records.drop_old_records(elapsed_ms);
         if elapsed_ms < self.next_expiry_ms || self.index.count_records() == 0 {
             return None;
         }

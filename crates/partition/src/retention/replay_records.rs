@@ -64,7 +64,7 @@ impl RetentionLog {
         let recorded_date = self.find_token_request(store, id).map(|recorded| recorded.date);
         if Some(request.date) > recorded_date {
             let mut writer = self.open_replay_writer(store, elapsed_ms, request.lifetime_seconds, ledger_key);
-            writer.write_record(id, Retained::TokenRequest(request), recorded_date.is_some());
+            writer.write_recent_record(id, Retained::TokenRequest(request), recorded_date.is_some(), elapsed_ms);
         }
     }
 
@@ -134,7 +134,7 @@ impl RetainedRecords {
             let content = Retained::Replay { date: window.date, lifetime_seconds, key_suffix: Key::EMPTY };
             self.replays
                 .open_replay_writer(store, elapsed_ms, lifetime_seconds, ledger_key)
-                .write_record(id, content, false);
+                .write_recent_record(id, content, false, elapsed_ms);
         }
         false
     }

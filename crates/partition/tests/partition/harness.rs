@@ -208,6 +208,10 @@ impl Cluster {
         self.groups.get_mut(&group_id).unwrap().0.is_disk_full = true;
     }
 
+    pub fn count_store_scans(&self) -> usize {
+        self.groups.values().map(|group| group.0.scan_count).sum()
+    }
+
     pub fn count_stored_items(&mut self, group_id: GroupId) -> usize {
         let mut item_count = 0;
         let store = &mut self.groups.get_mut(&group_id).unwrap().0;

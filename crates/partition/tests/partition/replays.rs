@@ -148,6 +148,27 @@ fn test_undelivered_retry_of_a_transaction_does_not_commit_after_its_token_has_e
 }
 
 #[test]
+fn test_transaction_with_a_new_token_makes_no_scan_of_the_store() {
+    let mut cluster = Cluster::new();
+    let scan_count = cluster.count_store_scans();
+    assert!(matches!(commit_token(&mut cluster, DATE), Vote::Yes(_)));
+    assert_eq!(cluster.count_store_scans(), scan_count);
+}
+
+#[test]
+fn test_commit_by_another_leader_covers_the_retries_of_its_request() {
+    let commit_after_failover = |cluster: &mut Cluster, attempt, ledger_key: &Key| {
+        cluster.fail_over(cluster.find_owner(ledger_key));
+        cluster.commit_key(attempt, ledger_key);
+    };
+    let mut cluster = Cluster::new();
+    assert!(matches!(request_token(&mut cluster, create_call(1, WINDOW), commit_after_failover), Vote::Yes(_)));
+    cluster.advance_time(Duration::from_secs(450));
+    cluster.advance_time(Duration::from_secs(450));
+    assert_eq!(commit_token(&mut cluster, DATE + 300), Vote::AmbiguousCall);
+}
+
+#[test]
 fn test_expired_token_covers_the_dates_and_the_call_of_its_last_renewal() {
     let mut cluster = Cluster::new();
     assert!(matches!(commit_token(&mut cluster, DATE), Vote::Yes(_)));
