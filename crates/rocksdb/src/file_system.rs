@@ -119,9 +119,13 @@ impl FileSystem for LogDirectory {
     }
 
     fn generate_nonce(&self) -> u64 {
-        // Each `RandomState` has a distinct key that derives from the operating system's generator.
-        RandomState::new().hash_one(std::time::SystemTime::now())
+        generate_nonce()
     }
+}
+
+pub(crate) fn generate_nonce() -> u64 {
+    // Each `RandomState` has a distinct key that derives from the operating system's generator.
+    RandomState::new().hash_one(std::time::SystemTime::now())
 }
 
 /// Returns one store's share of the volume that holds `file`.

@@ -101,3 +101,25 @@ impl MetadataCopy {
         result.map_err(|error| StorageError::from_io(&operation, &error))
     }
 }
+
+impl coppicedb_store::directory::MetadataCopy for MetadataCopy {
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        self.read_metadata()
+    }
+
+    fn is_update_pending(&self) -> Result<bool, StorageError> {
+        self.is_update_pending()
+    }
+
+    fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        self.begin_update(metadata)
+    }
+
+    fn commit_update(&self) -> Result<(), StorageError> {
+        self.commit_update()
+    }
+
+    fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        self.restore_copy(metadata)
+    }
+}

@@ -8,7 +8,10 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::{fs, io};
 
+use coppicedb_store::directory::FileName;
+
 use crate::file_system::{DirectoryLock, POSITION_FILE_NAME};
+use crate::native::TABLES_DIRECTORY_NAME;
 use crate::{LOCK_FILE_NAME, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, take_lock};
 
 /// An empty file in the store of an overlay.
@@ -44,6 +47,16 @@ pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::
                     Err(error) if !crate::read_confirmation::is_unreadable(&error) => return Err(error),
                     _ => fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(0o600))?,
                 }
+            }
+        }
+    }
+    let tables_path = Path::new(STORE_DIRECTORY_NAME).join(TABLES_DIRECTORY_NAME);
+    if source_directory.join(&tables_path).try_exists()? {
+        fs::create_dir(overlay_directory.join(&tables_path))?;
+        for entry in fs::read_dir(source_directory.join(&tables_path))? {
+            let entry = entry?;
+            if entry.file_name().to_str().and_then(FileName::parse_name).is_some() {
+                symlink(entry.path(), overlay_directory.join(&tables_path).join(entry.file_name()))?;
             }
         }
     }

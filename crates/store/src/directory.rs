@@ -5,7 +5,8 @@ use std::fmt;
 use std::io;
 use std::sync::Arc;
 
-use coppicedb_storage::DiskUsage;
+use bytes::Bytes;
+use coppicedb_storage::{DiskUsage, StorageError};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -74,6 +75,8 @@ pub enum IoPurpose {
 pub trait File: Any + Send + Sync {
     /// Returns the length that the file had when it was opened.
     fn get_size_bytes(&self) -> u64;
+    /// Makes the next reads see what the device holds.
+    fn evict_cached_pages(&self) {}
 }
 
 /// Writes a new file from start to end. It buffers the data, and aligns its transfers itself.
@@ -144,4 +147,19 @@ pub struct TableOutput {
 pub trait TableAllocator {
     /// Creates the files of a table of about `expected_bytes`.
     fn create_table(&mut self, expected_bytes: u64) -> Result<TableOutput, StoreError>;
+}
+
+/// A copy of the checkpoint metadata outside the [`Directory`]. It shows whether the manifest has the last checkpoint,
+/// and it lets a node keep its identity and its log when all tables are lost.
+pub trait MetadataCopy: Send + Sync {
+    /// Returns `None` if the copy is absent or damaged.
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError>;
+    /// Returns whether an update has begun and was not committed.
+    fn is_update_pending(&self) -> Result<bool, StorageError>;
+    /// Durably prepares the replacement of the copy with `metadata`.
+    fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError>;
+    /// Durably completes that replacement, and needs no free space.
+    fn commit_update(&self) -> Result<(), StorageError>;
+    /// Makes the copy equal `metadata`, and ends a pending update.
+    fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError>;
 }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use coppicedb_storage::{OpenError, StorageError};
+
 /// A failed operation on the store's files.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -31,5 +33,21 @@ impl StoreError {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace(format!("{operation}: {error}")),
             _ => Self::Io(format!("{operation}: {error}")),
         }
+    }
+}
+
+impl From<StoreError> for StorageError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::NoSpace(message) => Self::NoSpace(message),
+            StoreError::DamagedBlock { .. } | StoreError::DamagedMetadata(_) => Self::Damaged(error.to_string()),
+            StoreError::Io(message) => Self::Io(message),
+        }
+    }
+}
+
+impl From<StoreError> for OpenError {
+    fn from(error: StoreError) -> Self {
+        StorageError::from(error).into()
     }
 }

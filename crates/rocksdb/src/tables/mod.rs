@@ -5,6 +5,7 @@
 
 mod adapter;
 mod async_io;
+mod directory;
 mod extents;
 mod pacing;
 mod reader;
@@ -22,6 +23,7 @@ use std::{fs, io, thread};
 pub(crate) use adapter::create_env;
 pub(crate) use async_io::MAX_READ_COUNT;
 use coppicedb_storage::DiskUsage;
+pub(crate) use directory::{TableDirectory, find_work_kind};
 pub(crate) use extents::{Extent, read_extents};
 use pacing::Pacing;
 pub(crate) use reader::{TableReader, limit_reads, run_lookup};

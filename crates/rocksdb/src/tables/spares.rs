@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 use std::{fs, io};
 
+use coppicedb_storage::BLOCK_BYTES;
 use parking_lot::Mutex;
 
 use super::pacing::Pacing;
@@ -179,6 +180,10 @@ pub(super) fn shrink_file(file: &fs::File, size_bytes: u64, pacing: &Pacing) -> 
     let mut current_bytes = file.metadata()?.len();
     while current_bytes > size_bytes {
         let step_bytes = if pacing.is_idle() { u64::MAX } else { SHRINK_STEP_BYTES };
+        // The padding of a direct write frees no block, and the caller syncs the file.
+        if size_bytes > 0 && current_bytes <= size_bytes.next_multiple_of(BLOCK_BYTES as u64) {
+            return file.set_len(size_bytes);
+        }
         current_bytes = current_bytes.saturating_sub(step_bytes).max(size_bytes);
         let started_at = Instant::now();
         file.set_len(current_bytes)?;

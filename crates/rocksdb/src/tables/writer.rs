@@ -17,7 +17,7 @@ use super::{FileKind, TableFiles, WorkKind};
 use crate::TableIo;
 
 /// A multiple of the page size, so that overwriting a spare file reads none of it.
-const STEP_BYTES: usize = 256 << 10;
+pub(super) const STEP_BYTES: usize = 256 << 10;
 
 pub(super) struct TableWriter {
     files: Arc<TableFiles>,
@@ -33,13 +33,18 @@ pub(super) struct TableWriter {
 impl TableWriter {
     pub fn create(files: Arc<TableFiles>, path: &Path) -> io::Result<Self> {
         let kind = FileKind::from_path(path).ok_or(io::ErrorKind::InvalidFilename)?;
-        let file = files.spares.create_file(path, files.expected_bytes[kind as usize].load(Ordering::Relaxed))?;
+        let expected_bytes = files.expected_bytes[kind as usize].load(Ordering::Relaxed);
+        Self::create_for_work(files, path, expected_bytes, WorkKind::get_current())
+    }
+
+    pub fn create_for_work(files: Arc<TableFiles>, path: &Path, expected_bytes: u64, kind: WorkKind) -> io::Result<Self> {
+        let file = files.spares.create_file(path, expected_bytes)?;
         if files.table_io == TableIo::Direct {
             rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
         }
         Ok(Self {
             files,
-            kind: WorkKind::get_current(),
+            kind,
             file,
             offset: 0,
             buffer: AlignedBuffer::default(),

@@ -112,6 +112,11 @@ impl EngineReader for EngineSnapshot {
 }
 
 impl MemoryDisk {
+    /// Counts `size_bytes` as occupied by another engine, which is used in place of this one.
+    pub fn set_engine_bytes(&self, size_bytes: u64) {
+        Arc::make_mut(&mut self.0.lock().image.engine).size_bytes = size_bytes;
+    }
+
     fn get_contents(&self) -> EngineSnapshot {
         let state = self.0.lock();
         EngineSnapshot(Arc::clone(&state.image.engine), Arc::clone(&state.damage_reports))

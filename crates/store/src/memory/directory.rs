@@ -1,18 +1,17 @@
-//! A [`Directory`] in memory with seeded faults, for tests and the simulator.
-//!
-//! To crash a store, drop it, optionally call [`MemoryDirectory::lose_power`], and open the directory again. Jobs run
-//! inline, so [`MemoryDirectory::fail_after`] is what stops one halfway.
+//! A [`Directory`] and a [`MetadataCopy`] in memory, which remember what was not synced.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use coppicedb_storage::DiskUsage;
+use bytes::Bytes;
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::{DiskUsage, FileSystem, StorageError};
 use parking_lot::Mutex;
 
-use crate::directory::{Directory, File, FileName, FileWriter, IoPurpose, ReadRequest};
+use crate::directory::{Directory, File, FileName, FileWriter, IoPurpose, MetadataCopy, ReadRequest};
 
 /// The unit that a device writes atomically.
 pub const SECTOR_BYTES: usize = 512;
@@ -57,14 +56,31 @@ type SharedInode = Arc<Mutex<Inode>>;
 
 /// The contents of a [`MemoryDirectory`] at one moment. The default is an empty directory.
 #[derive(Clone, Default)]
-pub struct DirectoryImage(BTreeMap<FileName, Inode>);
+pub struct DirectoryImage {
+    files: BTreeMap<FileName, Inode>,
+    copy: CopyState,
+    damaged_tables: BTreeSet<u64>,
+}
+
+/// Each step of a [`MetadataCopy`] is atomic and durable.
+#[derive(Clone, Default)]
+struct CopyState {
+    metadata: Option<Bytes>,
+    pending_metadata: Option<Bytes>,
+}
 
 struct DirectoryState {
     files: BTreeMap<FileName, SharedInode>,
     /// The durable entry of each name that has changed since the last sync of the directory.
     synced_entries: BTreeMap<FileName, Option<SharedInode>>,
     rng: fastrand::Rng,
-    capacity_bytes: u64,
+    /// Has the capacity, and counts `used_bytes` as those of its engine.
+    volume: MemoryDisk,
+    used_bytes: u64,
+    copy: CopyState,
+    /// The tables with a file that a fault has changed.
+    damaged_tables: BTreeSet<u64>,
+    has_corrupted_reads: bool,
     /// The changes and syncs that succeed before all of them fail, and their error.
     fault: Option<(u64, io::ErrorKind)>,
     operation_count: u64,
@@ -73,8 +89,26 @@ struct DirectoryState {
 }
 
 impl DirectoryState {
-    fn sum_used_bytes(&self) -> u64 {
-        self.files.values().map(|inode| inode.lock().data.len() as u64).sum()
+    fn set_used_bytes(&mut self, used_bytes: u64) {
+        self.used_bytes = used_bytes;
+        self.volume.set_engine_bytes(used_bytes);
+    }
+
+    fn recount_used_bytes(&mut self) {
+        self.set_used_bytes(self.files.values().map(|inode| inode.lock().data.len() as u64).sum());
+    }
+
+    fn record_damage(&mut self, name: FileName) {
+        if let FileName::Table(number) | FileName::Keys(number) = name {
+            self.damaged_tables.insert(number);
+        }
+        self.recount_used_bytes();
+    }
+
+    fn change_copy(&mut self, needs_space: bool, change: impl FnOnce(&mut CopyState)) -> Result<(), StorageError> {
+        self.count_operation(needs_space).map_err(|error| StorageError::from_io("cannot copy the metadata", &error))?;
+        change(&mut self.copy);
+        Ok(())
     }
 
     fn count_operation(&mut self, needs_space: bool) -> io::Result<()> {
@@ -92,10 +126,11 @@ impl DirectoryState {
     fn write_data(&mut self, inode: &SharedInode, offset: usize, data: &[u8]) -> io::Result<()> {
         let added_bytes = (offset + data.len()).saturating_sub(inode.lock().data.len()) as u64;
         self.count_operation(added_bytes > 0)?;
-        if added_bytes > 0 && added_bytes > self.capacity_bytes.saturating_sub(self.sum_used_bytes()) {
+        if added_bytes > 0 && added_bytes > self.volume.get_usage()?.free_bytes {
             return Err(io::ErrorKind::StorageFull.into());
         }
         inode.lock().write_data(offset, data);
+        self.set_used_bytes(self.used_bytes + added_bytes);
         Ok(())
     }
 
@@ -111,6 +146,8 @@ impl DirectoryState {
             Some(inode) => self.files.insert(name, inode),
             None => self.files.remove(&name),
         };
+        let freed_bytes = previous.as_ref().map_or(0, |inode| inode.lock().data.len() as u64);
+        self.set_used_bytes(self.used_bytes - freed_bytes);
         self.synced_entries.entry(name).or_insert_with(|| previous.clone());
         Ok(previous)
     }
@@ -123,11 +160,20 @@ pub struct MemoryDirectory(Arc<Mutex<DirectoryState>>);
 impl MemoryDirectory {
     /// Returns an empty directory on a volume of 1 TiB. `seed` decides its nonces and the outcome of its faults.
     pub fn new(seed: u64) -> Self {
+        Self::on_volume(seed, MemoryDisk::new(seed))
+    }
+
+    /// Returns an empty directory that shares the space of `volume`, whose own engine must stay unused.
+    pub(super) fn on_volume(seed: u64, volume: MemoryDisk) -> Self {
         Self(Arc::new(Mutex::new(DirectoryState {
             files: BTreeMap::new(),
             synced_entries: BTreeMap::new(),
             rng: fastrand::Rng::with_seed(seed),
-            capacity_bytes: 1 << 40,
+            volume,
+            used_bytes: 0,
+            copy: CopyState::default(),
+            damaged_tables: BTreeSet::new(),
+            has_corrupted_reads: false,
             fault: None,
             operation_count: 0,
             corrupted_read_count: 0,
@@ -160,41 +206,48 @@ impl MemoryDirectory {
             }
         }
         state.files.values().for_each(|inode| inode.lock().lose_power(&mut state.rng));
+        state.recount_used_bytes();
     }
 
     /// Sets the size of the volume. Writes that would exceed it fail.
     pub fn set_capacity(&self, capacity_bytes: u64) {
-        self.0.lock().capacity_bytes = capacity_bytes;
+        self.0.lock().volume.set_capacity(capacity_bytes);
     }
 
     /// Returns the total length of the files.
     pub fn sum_used_bytes(&self) -> u64 {
-        self.0.lock().sum_used_bytes()
+        self.0.lock().used_bytes
     }
 
     /// Returns a backup of the files.
     pub fn create_image(&self) -> DirectoryImage {
-        DirectoryImage(self.0.lock().files.iter().map(|(name, inode)| (*name, inode.lock().clone())).collect())
+        let state = self.0.lock();
+        let files = state.files.iter().map(|(name, inode)| (*name, inode.lock().clone())).collect();
+        DirectoryImage { files, copy: state.copy.clone(), damaged_tables: state.damaged_tables.clone() }
     }
 
     /// Replaces all files.
     pub fn restore_image(&self, image: &DirectoryImage) {
         let mut state = self.0.lock();
-        state.files = image.0.iter().map(|(name, inode)| (*name, Arc::new(Mutex::new(inode.clone())))).collect();
+        state.files = image.files.iter().map(|(name, inode)| (*name, Arc::new(Mutex::new(inode.clone())))).collect();
         state.synced_entries.clear();
+        state.copy = image.copy.clone();
+        state.damaged_tables = image.damaged_tables.clone();
+        state.recount_used_bytes();
     }
 
-    /// Inverts the bytes at `offsets` of the existing file `name`, as far as it has them.
+    /// Changes the bytes at `offsets` of the existing file `name`, as far as it has them.
     pub fn corrupt_bytes(&self, name: FileName, offsets: Range<u64>) {
         self.change_inode(name, |inode| {
-            let bytes = Arc::make_mut(&mut inode.data).iter_mut();
-            bytes.take(offsets.end as usize).skip(offsets.start as usize).for_each(|byte| *byte = !*byte);
+            let bytes = Arc::make_mut(&mut inode.data).iter_mut().take(offsets.end as usize);
+            // Unlike an inversion, a second change of the same byte does not restore it.
+            bytes.skip(offsets.start as usize).for_each(|byte| *byte = byte.wrapping_add(1));
         });
     }
 
     /// Makes every read that includes `offset` of the existing file `name` fail, until that offset is overwritten.
     pub fn make_unreadable(&self, name: FileName, offset: u64) {
-        self.change_inode(name, |inode| inode.unreadable_offsets.push(offset));
+        self.change_inode(name, |inode| inode.unreadable_offsets.extend((offset < inode.data.len() as u64).then_some(offset)));
     }
 
     /// Shortens the existing file `name` to at most `size_bytes`.
@@ -207,15 +260,41 @@ impl MemoryDirectory {
         let mut state = self.0.lock();
         state.files.remove(&name);
         state.synced_entries.remove(&name);
+        state.record_damage(name);
+    }
+
+    /// Destroys the [`MetadataCopy`].
+    pub fn lose_metadata_copy(&self) {
+        self.0.lock().copy = CopyState::default();
     }
 
     /// Makes the next `read_count` reads return wrong bytes, although the files are intact.
     pub fn corrupt_reads(&self, read_count: u64) {
-        self.0.lock().corrupted_read_count = read_count;
+        let mut state = self.0.lock();
+        state.corrupted_read_count = read_count;
+        state.has_corrupted_reads = true;
+    }
+
+    /// Returns whether a fault has changed a file of the table `table_number`.
+    pub(super) fn is_damaged(&self, table_number: u64) -> bool {
+        self.0.lock().damaged_tables.contains(&table_number)
+    }
+
+    /// Returns whether a fault can have failed a read of the table `table_number`.
+    pub(super) fn may_be_damaged(&self, table_number: u64) -> bool {
+        self.is_damaged(table_number) || self.0.lock().has_corrupted_reads
     }
 
     fn change_inode(&self, name: FileName, change: impl FnOnce(&mut Inode)) {
-        change(&mut self.0.lock().files.get(&name).unwrap_or_else(|| panic!("name={name} does not exist")).lock());
+        let mut state = self.0.lock();
+        let mut inode = state.files.get(&name).unwrap_or_else(|| panic!("name={name} does not exist")).lock();
+        let previous = inode.clone();
+        change(&mut inode);
+        let has_changed = (&inode.data, &inode.unreadable_offsets) != (&previous.data, &previous.unreadable_offsets);
+        drop(inode);
+        if has_changed {
+            state.record_damage(name);
+        }
     }
 }
 
@@ -290,7 +369,12 @@ impl Directory for MemoryDirectory {
 
     fn create_file(&self, name: FileName, _: u64, _: IoPurpose) -> io::Result<Box<dyn FileWriter>> {
         let inode = SharedInode::default();
-        self.0.lock().set_entry(name, Some(Arc::clone(&inode)))?;
+        let mut state = self.0.lock();
+        state.set_entry(name, Some(Arc::clone(&inode)))?;
+        // A start can give the number of a removed table to a new one.
+        if let FileName::Table(number) = name {
+            state.damaged_tables.remove(&number);
+        }
         Ok(Box::new(MemoryFileWriter { directory: self.clone(), inode, buffer: Vec::new() }))
     }
 
@@ -338,12 +422,33 @@ impl Directory for MemoryDirectory {
     }
 
     fn get_usage(&self) -> io::Result<DiskUsage> {
-        let state = self.0.lock();
-        let free_bytes = state.capacity_bytes.saturating_sub(state.sum_used_bytes());
-        Ok(DiskUsage { free_bytes, total_bytes: state.capacity_bytes })
+        self.0.lock().volume.get_usage()
     }
 
     fn generate_nonce(&self) -> u64 {
         self.0.lock().rng.u64(..)
+    }
+}
+
+impl MetadataCopy for MemoryDirectory {
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.0.lock().copy.metadata.clone())
+    }
+
+    fn is_update_pending(&self) -> Result<bool, StorageError> {
+        Ok(self.0.lock().copy.pending_metadata.is_some())
+    }
+
+    fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        self.0.lock().change_copy(true, |copy| copy.pending_metadata = Some(Bytes::copy_from_slice(metadata)))
+    }
+
+    fn commit_update(&self) -> Result<(), StorageError> {
+        self.0.lock().change_copy(false, |copy| copy.metadata = copy.pending_metadata.take())
+    }
+
+    fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        let metadata = Some(Bytes::copy_from_slice(metadata));
+        self.0.lock().change_copy(false, |copy| *copy = CopyState { metadata, pending_metadata: None })
     }
 }

@@ -1,0 +1,73 @@
+//! `coppicedb-store` on a real disk: its directory, and the threads that run its merges and its scrubber.
+
+mod workers;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use coppicedb_storage::{OpenError, StorageConfig};
+use coppicedb_store::{MemoryLimits, RepairStep, Scrubber, StoreConfig, StoreEngine, StoreSet};
+use workers::Workers;
+
+use crate::file_system::DirectoryLock;
+use crate::metadata_copy::MetadataCopy;
+use crate::options::compute_block_cache_bytes;
+use crate::overlay::is_overlay;
+use crate::tables::{TableDirectory, TableFiles};
+use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, create_durable_directory};
+
+/// The entry of a store directory that holds the native store's files.
+pub(crate) const TABLES_DIRECTORY_NAME: &str = "tables";
+const MIB: u64 = 1 << 20;
+/// The spare files hold at most 128 times this size.
+const SPARE_UNIT_BYTES: u64 = 4 * MIB;
+
+/// Opens or creates the native store of the locked `data_directory`.
+pub(crate) fn open_engine(
+    data_directory: &Path,
+    memory_budget_bytes: u64,
+    config: &StorageConfig,
+    table_io: TableIo,
+    budget: &Arc<DiskBudget>,
+    lock: &Arc<DirectoryLock>,
+) -> Result<StoreEngine, OpenError> {
+    let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
+    let path = store_directory.join(TABLES_DIRECTORY_NAME);
+    let describe_error = |error| OpenError::Io(format!("cannot open tables_directory={}: {error}", path.display()));
+    let open_directory = || {
+        create_durable_directory(&path)?;
+        // An earlier process can have been killed between the creation of the directory and the sync of its entry.
+        std::fs::File::open(&store_directory)?.sync_all()?;
+        let files = TableFiles::open(&path, SPARE_UNIT_BYTES, config.reserved_disk_bytes, table_io, Arc::clone(budget))?;
+        TableDirectory::open(path.clone(), files, Arc::clone(lock))
+    };
+    let directory = Arc::new(open_directory().map_err(describe_error)?);
+    let memory_limits = MemoryLimits {
+        block_cache_bytes: compute_block_cache_bytes(config.write_buffer_bytes, table_io) as usize,
+        table_bytes: memory_budget_bytes / 4,
+        // The keys of a usual checkpoint fit.
+        lost_key_bytes: config.write_buffer_bytes.clamp(8 * MIB, 32 * MIB),
+    };
+    let metadata_copy = Box::new(MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)));
+    let stores = StoreSet::open(directory.clone(), metadata_copy, StoreConfig::default(), memory_limits)
+        .map_err(|error| name_directory(error, &path))?;
+    directory.finish_start();
+    let mut scrubber = Scrubber::new(Arc::clone(&stores));
+    let is_overlay = is_overlay(&store_directory);
+    // No later process opens an overlay, and a salvage could otherwise read no key in the range of a missing table.
+    if is_overlay {
+        while scrubber.run_repair_step() != RepairStep::Idle {}
+        scrubber.discard_reported_blocks()?;
+    }
+    let workers = Workers::start(&stores, directory, scrubber, !is_overlay).map_err(describe_error)?;
+    Ok(StoreEngine::new(stores, Box::new(workers)))
+}
+
+fn name_directory(error: OpenError, path: &Path) -> OpenError {
+    let describe_cause = |cause| format!("cannot open tables_directory={}: {cause}", path.display());
+    match error {
+        OpenError::Damaged(cause) => OpenError::Damaged(describe_cause(cause)),
+        OpenError::Io(cause) => OpenError::Io(describe_cause(cause)),
+        error => error,
+    }
+}

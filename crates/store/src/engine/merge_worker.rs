@@ -1,0 +1,125 @@
+//! The worker that chooses merges, runs them in steps, and commits their results.
+//!
+//! Invariant: a store has at most one running merge, and the outputs of all running merges fit in the free space.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::StoreSet;
+use super::contents::Contents;
+use super::files::JobOutputs;
+use crate::StoreError;
+use crate::directory::IoPurpose;
+use crate::merge::{MergeBacklog, MergeConditions, MergeJob, MergePlan, choose_merge, measure_backlog};
+
+/// For each store with a running merge, its purpose and the disk space that it has reserved.
+pub(super) type RunningMerges = BTreeMap<u64, (IoPurpose, u64)>;
+
+/// A merge that has begun. Dropping it abandons it.
+pub struct Merge {
+    stores: Arc<StoreSet>,
+    store: u64,
+    purpose: IoPurpose,
+    /// `None` once it has ended. The job closes its files before the outputs can be removed.
+    job: Option<(MergeJob, JobOutputs)>,
+}
+
+/// The outcome of [`Merge::run_step`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MergeStep {
+    /// It needs further steps.
+    Continue,
+    /// Its result is committed, or is no longer needed.
+    Finished,
+    /// It has met damage, a full volume or an error that stops the node. The next merge should follow after a pause.
+    Failed,
+}
+
+impl Merge {
+    /// Returns how its transfers are paced.
+    pub fn get_purpose(&self) -> IoPurpose {
+        self.purpose
+    }
+
+    /// Merges about [`crate::StoreConfig::merge_read_bytes`], and commits the result after the last step.
+    pub fn run_step(&mut self) -> MergeStep {
+        self.advance_job().unwrap_or_else(|error| {
+            tracing::debug!(store = self.store, "a merge has failed: {error}");
+            self.stores.record_error(&error);
+            MergeStep::Failed
+        })
+    }
+
+    fn advance_job(&mut self) -> Result<MergeStep, StoreError> {
+        let store = self.store;
+        let Some((mut job, mut outputs)) = self.job.take() else { return Ok(MergeStep::Finished) };
+        if !self.stores.get_contents().stores.contains_key(&store) {
+            return Ok(MergeStep::Finished);
+        }
+        let Some(result) = job.run_step(&*self.stores.directory, &mut outputs)? else {
+            self.job = Some((job, outputs));
+            return Ok(MergeStep::Continue);
+        };
+        outputs.commit_change(|contents| result.apply(contents.edit_layout(store)))?;
+        Ok(MergeStep::Finished)
+    }
+}
+
+impl Drop for Merge {
+    fn drop(&mut self) {
+        self.job = None;
+        self.stores.merges.lock().remove(&self.store);
+    }
+}
+
+impl StoreSet {
+    /// Removes obsolete files, and begins the most urgent merge if there is one. `is_idle` tells whether clients have
+    /// not written recently. Of two threads that call this, one is always left for the merges of checkpoint tables.
+    pub fn begin_merge(self: &Arc<Self>, is_idle: bool) -> Option<Merge> {
+        if !self.is_recovery_confirmed() || self.check_failure().is_err() {
+            return None;
+        }
+        let conditions = self.remove_obsolete_files().and_then(|()| self.read_conditions(is_idle));
+        let mut conditions = conditions.inspect_err(|error| self.record_error(error)).ok()?;
+        // A merge ends under this lock after its commit, so the contents have the result of each one that has ended.
+        let mut merges = self.merges.lock();
+        let contents = self.get_contents();
+        let reserved_bytes = merges.values().map(|(_, reserved_bytes)| reserved_bytes).sum();
+        conditions.usage.free_bytes = conditions.usage.free_bytes.saturating_sub(reserved_bytes);
+        let damaged_stores = self.damage.lock().list_damaged_stores(&contents);
+        let is_busy = |store| merges.contains_key(&store) || damaged_stores.contains(&store);
+        let has_long_merge = merges.values().any(|(purpose, _)| *purpose != IoPurpose::CheckpointMerge);
+        let rewrite = || self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !has_long_merge);
+        let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
+        let plan = rewrite().or_else(|| choose_merge(layouts, &is_busy, conditions, &self.config))?;
+        let MergePlan { store, purpose, .. } = plan;
+        if has_long_merge && purpose != IoPurpose::CheckpointMerge {
+            return None;
+        }
+        merges.insert(store, (purpose, plan.estimate_output_bytes()));
+        let job = Some((MergeJob::new(plan, &self.config), JobOutputs::new(self, purpose)));
+        Some(Merge { stores: Arc::clone(self), store, purpose, job })
+    }
+
+    /// Returns how far the merges are behind. It visits every table.
+    pub fn measure_backlog(&self, is_idle: bool) -> Result<MergeBacklog, StoreError> {
+        let contents = self.get_contents();
+        Ok(measure_backlog(contents.stores.values().map(|layout| &**layout), self.read_conditions(is_idle)?, &self.config))
+    }
+
+    fn read_conditions(&self, is_idle: bool) -> Result<MergeConditions, StoreError> {
+        let describe_error = |error| StoreError::Io(format!("cannot read the free disk space: {error}"));
+        Ok(MergeConditions { usage: self.directory.get_usage().map_err(describe_error)?, is_idle })
+    }
+
+    /// Returns the merge that replaces a table with discarded blocks or damaged metadata.
+    fn plan_rewrite(&self, contents: &Contents, is_busy: &dyn Fn(u64) -> bool, free_bytes: u64) -> Option<MergePlan> {
+        let damage = self.damage.lock();
+        contents.iterate_tables().find_map(|(store, table)| {
+            let table_number = table.get_id().number;
+            let is_due = (table.has_discarded_blocks() || damage.needs_rewrite(table_number)) && !is_busy(store);
+            let plan = is_due.then(|| MergePlan::rewrite_table(store, &contents.stores[&store], table_number))??;
+            (plan.estimate_output_bytes() <= free_bytes).then_some(plan)
+        })
+    }
+}

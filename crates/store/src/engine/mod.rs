@@ -1,0 +1,190 @@
+//! The [`Engine`] over the stores of one shard.
+//!
+//! A [`StoreSet`] holds the tables and commits their changes. Its owner runs [`Merge`]s and a [`Scrubber`] in steps, on
+//! threads or inline, and is the [`Scheduler`] of the [`StoreEngine`] that the storage reads and writes.
+
+mod checkpoint;
+pub(crate) mod contents;
+mod damage;
+mod files;
+mod inspection;
+mod merge_worker;
+mod scrubber;
+pub(crate) mod store_set;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use contents::Contents;
+pub use contents::TableTotals;
+use coppicedb_model::{Direction, KeyRange};
+use coppicedb_storage::{
+    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, ReadAhead, ScanStep, SpaceId,
+    StorageError, Visitor, WriteBuffer, WriteLoad,
+};
+pub use merge_worker::{Merge, MergeStep};
+pub use scrubber::{RepairStep, Scrubber};
+pub use store_set::{MemoryLimits, StoreSet};
+
+use crate::{StoreError, read};
+
+/// Runs and paces the background work of a [`StoreEngine`].
+pub trait Scheduler: Send + Sync {
+    /// Is called when a merge or a repair can have become due. Must not block.
+    fn wake_workers(&self);
+    /// See [`Engine::report_load`].
+    fn report_load(&self, load: WriteLoad);
+    /// Fills in the parts of `status` that depend on time or on the machine.
+    fn complete_status(&self, status: EngineStatus) -> EngineStatus;
+}
+
+/// A [`StoreSet`] as the storage's engine.
+pub struct StoreEngine {
+    scheduler: Box<dyn Scheduler>,
+    stores: Arc<StoreSet>,
+}
+
+impl StoreEngine {
+    /// `scheduler` must run the background work of `stores`.
+    pub fn new(stores: Arc<StoreSet>, scheduler: Box<dyn Scheduler>) -> Self {
+        Self { scheduler, stores }
+    }
+
+    fn handle_read_error(&self, error: StoreError) -> StorageError {
+        self.stores.record_error(&error);
+        self.scheduler.wake_workers();
+        error.into()
+    }
+
+    fn scan_contents(
+        &self,
+        contents: &Contents,
+        (space, range): (SpaceId, &KeyRange),
+        direction: Direction,
+        max_work: usize,
+        visit: &mut Visitor<'_>,
+    ) -> Result<ScanStep, StorageError> {
+        let Some((layout, column)) = contents.find_layout(space) else { return Ok(ScanStep::default()) };
+        let StoreSet { directory, block_cache, .. } = &*self.stores;
+        let result = read::scan_step(&**directory, block_cache, layout, (column, range), direction, max_work, visit);
+        result.map_err(|error| self.handle_read_error(error))
+    }
+}
+
+impl EngineReader for StoreEngine {
+    fn scan_step(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        max_work: usize,
+        visit: &mut Visitor<'_>,
+    ) -> Result<ScanStep, StorageError> {
+        self.scan_contents(&self.stores.get_contents(), (space, range), direction, max_work, visit)
+    }
+
+    fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
+        Ok(self.stores.get_contents().find_space(start))
+    }
+}
+
+impl Engine for StoreEngine {
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        Ok(self.stores.get_contents().metadata.clone())
+    }
+
+    fn get(&self, space: SpaceId, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
+        self.get_values(&[(space, key)]).pop().expect("each key has a result")
+    }
+
+    fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
+        let contents = self.stores.get_contents();
+        let locate_key = |(space, key): &(SpaceId, _)| {
+            let (layout, column) = contents.find_layout(*space).unwrap_or((&contents::EMPTY_LAYOUT, 0));
+            (layout, column, *key)
+        };
+        let keys: smallvec::SmallVec<[_; 8]> = keys.iter().map(locate_key).collect();
+        let results = read::get_values(&*self.stores.directory, &keys).into_iter();
+        results.map(|result| result.map_err(|error| self.handle_read_error(error))).collect()
+    }
+
+    fn read_range(&self, space: SpaceId, range: &KeyRange, size: ReadAhead, visit: &mut Visitor<'_>) -> Option<ScanStep> {
+        let contents = self.stores.get_contents();
+        let Some((layout, column)) = contents.find_layout(space) else { return Some(ScanStep::default()) };
+        read::read_range(&*self.stores.directory, layout, (column, range), size, visit)
+    }
+
+    fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {
+        let result = self.stores.write_checkpoint(Some(changes), metadata);
+        self.scheduler.wake_workers();
+        result
+    }
+
+    fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
+        self.stores.write_checkpoint(None, metadata)
+    }
+
+    fn report_load(&self, load: WriteLoad) {
+        self.scheduler.report_load(load);
+    }
+
+    fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
+        self.stores.get_contents().estimate_size_bytes(start, end)
+    }
+
+    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+        Box::new(EngineSnapshot { contents: self.stores.get_contents(), engine: self })
+    }
+
+    fn confirm_recovery(&self) -> Result<(), StorageError> {
+        self.stores.confirm_recovery()?;
+        self.scheduler.wake_workers();
+        Ok(())
+    }
+
+    fn take_damaged_ranges(&self) -> Vec<DamagedRange> {
+        self.stores.damage.lock().take_ranges()
+    }
+
+    fn discard_damaged_range(&self, id: DamageId) {
+        self.stores.damage.lock().request_discard(id);
+        self.scheduler.wake_workers();
+    }
+
+    fn get_status(&self) -> Result<EngineStatus, StorageError> {
+        self.stores.check_failure()?;
+        let totals = self.stores.get_totals();
+        let scrubbed_bytes = self.stores.damage.lock().scrubbed_bytes;
+        Ok(self.scheduler.complete_status(EngineStatus {
+            used_bytes: totals.size_bytes,
+            memory_bytes: totals.memory_bytes + self.stores.memory_limits.block_cache_bytes as u64,
+            mean_value_bytes: totals.mean_value_bytes,
+            scrubbed_bytes,
+            background: BackgroundStatistics { sorted_run_count: totals.sorted_run_count, ..Default::default() },
+            ..EngineStatus::default()
+        }))
+    }
+}
+
+/// Reads the tables that it was created with, and so keeps their files.
+struct EngineSnapshot {
+    contents: Arc<Contents>,
+    engine: Arc<StoreEngine>,
+}
+
+impl EngineReader for EngineSnapshot {
+    fn scan_step(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        max_work: usize,
+        visit: &mut Visitor<'_>,
+    ) -> Result<ScanStep, StorageError> {
+        self.engine.scan_contents(&self.contents, (space, range), direction, max_work, visit)
+    }
+
+    fn find_space(&self, start: SpaceId) -> Result<Option<SpaceId>, StorageError> {
+        Ok(self.contents.find_space(start))
+    }
+}
