@@ -118,6 +118,10 @@ pub struct SharedOptions {
     /// --memory; see journal/decisions/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
+    /// Keep the checkpointed data in CoppiceDB's own store in place of RocksDB. It takes less CPU, but is off until it
+    /// can convert existing directories, so use it only for tests; see journal/decisions/810-native-store.md
+    #[arg(long, env = "COPPICE_NATIVE_STORE", hide = true, value_parser = BoolishValueParser::new())]
+    pub native_store: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,
     /// but makes a hot item far slower, so use it only for comparison; see journal/decisions/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
@@ -181,6 +185,9 @@ impl SharedOptions {
         }
         if self.direct_io {
             arguments.push("--direct-io".into());
+        }
+        if self.native_store {
+            arguments.push("--native-store".into());
         }
         if self.fail_fast_conflicts {
             arguments.push("--fail-fast-conflicts".into());

@@ -7,10 +7,12 @@ mod cursor;
 mod damage;
 mod descriptors;
 mod engine;
+mod engine_kind;
 mod file_system;
 mod lookup;
 mod marker;
 mod metadata_copy;
+mod native;
 mod options;
 mod overlay;
 mod quarantine;
@@ -32,7 +34,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use budget::DiskBudget;
-use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
+use coppicedb_storage::{Disk, Engine, OpenError, StorageConfig, StorageError};
+pub use engine_kind::EngineKind;
 pub use marker::get_default_runtime_directory;
 pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
@@ -61,13 +64,25 @@ pub enum TableIo {
     Direct,
 }
 
+/// Calls [`open_disk_with_engine`] for RocksDB.
+pub fn open_disk(
+    data_directory: &Path,
+    runtime_directory: &Path,
+    memory_budget_bytes: u64,
+    table_io: TableIo,
+    budget: Arc<DiskBudget>,
+) -> Result<Disk, OpenError> {
+    open_disk_with_engine(EngineKind::RocksDb, data_directory, runtime_directory, memory_budget_bytes, table_io, budget)
+}
+
 /// Opens or creates `data_directory`, and locks it until every part of the result has been dropped.
 ///
 /// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
 /// every restart is treated like a reboot. `memory_budget_bytes` is the number also given to
 /// [`StorageConfig::from_memory_budget`], and sizes the engine's compactions. The result reports its share of the
-/// volume among the stores of `budget`.
-pub fn open_disk(
+/// volume among the stores of `budget`. A directory of the other engine is refused.
+pub fn open_disk_with_engine(
+    engine_kind: EngineKind,
     data_directory: &Path,
     runtime_directory: &Path,
     memory_budget_bytes: u64,
@@ -82,6 +97,7 @@ pub fn open_disk(
     create_durable_directory(&log_directory).map_err(describe_error)?;
     create_durable_directory(&store_directory).map_err(describe_error)?;
     let lock = Arc::new(lock_directory(&data_directory).map_err(describe_error)?);
+    engine_kind.check_directory(&data_directory)?;
     check_hard_links(&data_directory).map_err(describe_error)?;
     // An earlier process can have been killed between the creation of the two directories and the sync of their
     // entries.
@@ -100,12 +116,22 @@ pub fn open_disk(
             Arc::clone(&lock),
         )
     };
-    let open_store = || damage::open_with_repair(&store_directory, open_engine);
-    let (mut engine, recreated_names) = start_reserve::open_with_reserve(&data_directory, &budget, open_store)?;
-    engine.start_scrubber(&recreated_names).map_err(describe_error)?;
+    let engine: Arc<dyn Engine> = match engine_kind {
+        EngineKind::RocksDb => {
+            let open_store = || damage::open_with_repair(&store_directory, open_engine);
+            let (mut engine, recreated_names) = start_reserve::open_with_reserve(&data_directory, &budget, open_store)?;
+            engine.start_scrubber(&recreated_names).map_err(describe_error)?;
+            Arc::new(engine)
+        }
+        EngineKind::Native => {
+            let open_store =
+                || native::open_engine(&data_directory, memory_budget_bytes, &config, table_io, &budget, &lock);
+            Arc::new(start_reserve::open_with_reserve(&data_directory, &budget, open_store)?)
+        }
+    };
     Ok(Disk {
         file_system: Box::new(LogDirectory::open(log_directory, lock, budget).map_err(describe_error)?),
-        engine: Arc::new(engine),
+        engine,
         spill_directory: Arc::new(LocalSpillDirectory(data_directory.join(SPILL_DIRECTORY_NAME))),
         marker: Box::new(MarkerDirectory::open(runtime_directory)),
     })

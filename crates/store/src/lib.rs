@@ -7,8 +7,10 @@
 
 mod config;
 pub mod directory;
+mod engine;
 mod error;
 mod layout;
+mod manifest;
 pub mod memory;
 pub mod merge;
 pub mod read;
@@ -16,5 +18,6 @@ pub mod table;
 
 pub use config::{Compression, StoreConfig};
 pub use directory::Directory;
+pub use engine::{MemoryLimits, Merge, MergeStep, RepairStep, Scheduler, Scrubber, StoreEngine, StoreSet, TableTotals};
 pub use error::StoreError;
 pub use layout::StoreLayout;

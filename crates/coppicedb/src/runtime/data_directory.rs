@@ -7,7 +7,7 @@ use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{
-    DiskBudget, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME, TableIo,
+    DiskBudget, EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME, TableIo,
     can_replace_store, find_recorded_damage,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
@@ -21,14 +21,21 @@ pub fn open_storage(
     data_directory: &Path,
     runtime_directory: &Path,
     memory_bytes: u64,
-    table_io: TableIo,
+    (engine_kind, table_io): (EngineKind, TableIo),
     budget: &Arc<DiskBudget>,
 ) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
     let open_disk = || {
         let open = || {
             lower_thread_priority();
-            coppicedb_rocksdb::open_disk(data_directory, runtime_directory, memory_bytes, table_io, Arc::clone(budget))
+            coppicedb_rocksdb::open_disk_with_engine(
+                engine_kind,
+                data_directory,
+                runtime_directory,
+                memory_bytes,
+                table_io,
+                Arc::clone(budget),
+            )
         };
         match find_recorded_damage(data_directory) {
             Some(cause) if can_replace_store(data_directory)? => Err(OpenError::Damaged(cause)),
@@ -65,6 +72,7 @@ pub fn open_storage(
         OpenError::NewerFormat { .. } => {
             anyhow!("a newer release wrote --data-dir {directory} ({error}); start it with that release or a later one")
         }
+        OpenError::OtherEngine(message) => anyhow!(message),
         _ => anyhow!(
             "{error}; check that --data-dir is writable and has free space, and that no other node is running on it"
         ),

@@ -51,7 +51,7 @@ use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_rocksdb::{DiskBudget, TableIo};
+use coppicedb_rocksdb::{DiskBudget, EngineKind, TableIo};
 use coppicedb_rpc::{ClusterKey, PeerAcceptor};
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
@@ -223,10 +223,11 @@ fn open_storages(
 ) -> Result<Vec<Opened>> {
     let runtime_directory = options.shared.runtime_dir.clone();
     let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
+    let engine_kind = if options.shared.native_store { EngineKind::Native } else { EngineKind::RocksDb };
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
-        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, table_io, budget)
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, (engine_kind, table_io), budget)
     };
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {

@@ -38,7 +38,8 @@ pub(crate) fn open_engine(
         create_durable_directory(&path)?;
         // An earlier process can have been killed between the creation of the directory and the sync of its entry.
         std::fs::File::open(&store_directory)?.sync_all()?;
-        let files = TableFiles::open(&path, SPARE_UNIT_BYTES, config.reserved_disk_bytes, table_io, Arc::clone(budget))?;
+        let files =
+            TableFiles::open(&path, SPARE_UNIT_BYTES, config.reserved_disk_bytes, table_io, Arc::clone(budget))?;
         TableDirectory::open(path.clone(), files, Arc::clone(lock))
     };
     let directory = Arc::new(open_directory().map_err(describe_error)?);

@@ -6,7 +6,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use coppicedb_storage::{BackgroundStatistics, EngineStatus, WriteLoad};
-use coppicedb_store::{MergeBacklog, MergeStep, RepairStep, Scheduler, Scrubber, StoreSet};
+use coppicedb_store::merge::MergeBacklog;
+use coppicedb_store::{MergeStep, RepairStep, Scheduler, Scrubber, StoreSet};
 use parking_lot::{Condvar, Mutex};
 
 use crate::descriptors::is_near_descriptor_limit;
@@ -51,8 +52,9 @@ impl SharedState {
 
     /// Returns early when the threads must end, or after any wakeup since `wakeup_count` if that is given.
     fn wait_until(&self, deadline: Instant, wakeup_count: Option<u64>) {
-        let should_wait =
-            |signal: &mut SignalState| !signal.is_stopped && wakeup_count.is_none_or(|count| count == signal.wakeup_count);
+        let should_wait = |signal: &mut SignalState| {
+            !signal.is_stopped && wakeup_count.is_none_or(|count| count == signal.wakeup_count)
+        };
         self.has_signal.wait_while_until(&mut self.signal.lock(), should_wait, deadline);
     }
 
@@ -75,7 +77,9 @@ impl SharedState {
             let last_step = files.run_work(kind, || {
                 loop {
                     let step = merge.run_step();
-                    let Some(count) = self.get_wakeup_count().filter(|_| step == MergeStep::Continue) else { break step };
+                    let Some(count) = self.get_wakeup_count().filter(|_| step == MergeStep::Continue) else {
+                        break step;
+                    };
                     // Checkpoints raise the backlog also while both threads merge.
                     if std::mem::replace(&mut wakeup_count, count) != count {
                         self.refresh_backlog();
@@ -99,8 +103,12 @@ impl SharedState {
                 RepairStep::Continue => has_repaired = true,
                 RepairStep::Confirm => self.wait_until(Instant::now() + INVALID_DATA_DELAYS[1], None),
                 RepairStep::Idle if std::mem::take(&mut has_repaired) => self.wake_threads(),
-                RepairStep::Idle if Instant::now() >= scrub_due_at => scrub_due_at = self.scrub_next_part(&mut scrubber),
-                RepairStep::Idle => self.wait_until(scrub_due_at.min(Instant::now() + RETRY_INTERVAL), Some(wakeup_count)),
+                RepairStep::Idle if Instant::now() >= scrub_due_at => {
+                    scrub_due_at = self.scrub_next_part(&mut scrubber)
+                }
+                RepairStep::Idle => {
+                    self.wait_until(scrub_due_at.min(Instant::now() + RETRY_INTERVAL), Some(wakeup_count))
+                }
             }
         }
     }
@@ -170,7 +178,11 @@ impl Scheduler for Workers {
         let pacing = &directory.files.pacing;
         let store_count = pacing.get_budget().get_store_count();
         EngineStatus {
-            lacks_descriptors: is_near_descriptor_limit(&directory.lock.0, stores.get_totals().table_count, store_count),
+            lacks_descriptors: is_near_descriptor_limit(
+                &directory.lock.0,
+                stores.get_totals().table_count,
+                store_count,
+            ),
             is_cold: directory.read_monitor.is_cold(),
             is_backlogged: pacing.is_backlogged(),
             stalled_compaction_tick_count: pacing.count_stalled_ticks(),

@@ -172,7 +172,9 @@ impl TableDirectory {
         if is_direct {
             async_io::run_requests(&mut reads);
         }
-        for (async_io::ReadRequest { offset, buffer, read_bytes, .. }, (reader, result)) in reads.into_iter().zip(outcomes) {
+        for (async_io::ReadRequest { offset, buffer, read_bytes, .. }, (reader, result)) in
+            reads.into_iter().zip(outcomes)
+        {
             *result = read_bytes.map_or_else(|| reader.read_blocking(offset, buffer), Ok);
         }
         wait_count

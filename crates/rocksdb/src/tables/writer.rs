@@ -37,20 +37,17 @@ impl TableWriter {
         Self::create_for_work(files, path, expected_bytes, WorkKind::get_current())
     }
 
-    pub fn create_for_work(files: Arc<TableFiles>, path: &Path, expected_bytes: u64, kind: WorkKind) -> io::Result<Self> {
+    pub fn create_for_work(
+        files: Arc<TableFiles>,
+        path: &Path,
+        expected_bytes: u64,
+        kind: WorkKind,
+    ) -> io::Result<Self> {
         let file = files.spares.create_file(path, expected_bytes)?;
         if files.table_io == TableIo::Direct {
             rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT)?;
         }
-        Ok(Self {
-            files,
-            kind,
-            file,
-            offset: 0,
-            buffer: AlignedBuffer::default(),
-            buffered_bytes: 0,
-            is_synced: false,
-        })
+        Ok(Self { files, kind, file, offset: 0, buffer: AlignedBuffer::default(), buffered_bytes: 0, is_synced: false })
     }
 
     pub fn append_data(&mut self, mut data: &[u8]) -> io::Result<()> {

@@ -85,7 +85,8 @@ impl StoreSet {
             let is_dropped = changes.dropped_columns.len() > usize::from(u8::MAX);
             let layout = self.get_contents().stores.get(&store).filter(|_| !is_dropped).cloned();
             let layout: Arc<StoreLayout> = layout.unwrap_or_default();
-            let table = write_checkpoint_table(&*self.directory, &layout, &changes, sample_stride, &self.config, outputs)?;
+            let table =
+                write_checkpoint_table(&*self.directory, &layout, &changes, sample_stride, &self.config, outputs)?;
             updates.push(StoreUpdate { store, is_dropped, table });
         }
         Ok(updates)

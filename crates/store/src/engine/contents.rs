@@ -129,8 +129,11 @@ impl Contents {
         let [(start_store, start_column), (end_store, end_column)] = [start.0, end.0].map(split_space);
         let estimate_store = |(&store, layout): (&u64, &Arc<StoreLayout>)| {
             let start = if store == start_store { encode_key(start_column, start.1) } else { encode_key(0, &[]) };
-            let end =
-                if store == end_store { encode_key(end_column, end.1) } else { encode_key(u8::MAX, &KeyRange::ALL.end) };
+            let end = if store == end_store {
+                encode_key(end_column, end.1)
+            } else {
+                encode_key(u8::MAX, &KeyRange::ALL.end)
+            };
             layout.estimate_size_bytes(&KeyRange { start, end })
         };
         self.stores.range(start_store..=end_store).map(estimate_store).sum()

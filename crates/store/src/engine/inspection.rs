@@ -131,14 +131,19 @@ fn report_blocks(stores: &StoreSet, (store, table): (u64, &Table), blocks: &[(u3
 impl StoreSet {
     /// Verifies the key lists of `block_indexes`, or else the tails and the names of both files. Damage to those loses
     /// no key, so it only requests a rewrite of `table`.
-    pub(super) fn verify_table_metadata(&self, table: &Table, block_indexes: Option<Range<u32>>) -> Result<(), StoreError> {
+    pub(super) fn verify_table_metadata(
+        &self,
+        table: &Table,
+        block_indexes: Option<Range<u32>>,
+    ) -> Result<(), StoreError> {
         let directory = &*self.directory;
         let table_number = table.get_id().number;
         let describe_loss = |name| StoreError::DamagedMetadata(format!("file={name} is missing"));
         let open_required_file = |name| open_file(directory, name)?.ok_or_else(|| describe_loss(name));
         let result = open_required_file(FileName::Keys(table_number)).and_then(|key_file| match block_indexes {
             Some(block_indexes) => table.verify_key_lists(directory, &*key_file, block_indexes),
-            None => open_required_file(FileName::Table(table_number)).and_then(|_| table.verify_tails(directory, &*key_file)),
+            None => open_required_file(FileName::Table(table_number))
+                .and_then(|_| table.verify_tails(directory, &*key_file)),
         });
         let Err(StoreError::DamagedMetadata(cause)) = result else { return result };
         let mut damage = self.damage.lock();

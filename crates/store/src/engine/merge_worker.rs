@@ -89,7 +89,8 @@ impl StoreSet {
         let damaged_stores = self.damage.lock().list_damaged_stores(&contents);
         let is_busy = |store| merges.contains_key(&store) || damaged_stores.contains(&store);
         let has_long_merge = merges.values().any(|(purpose, _)| *purpose != IoPurpose::CheckpointMerge);
-        let rewrite = || self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !has_long_merge);
+        let rewrite =
+            || self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !has_long_merge);
         let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
         let plan = rewrite().or_else(|| choose_merge(layouts, &is_busy, conditions, &self.config))?;
         let MergePlan { store, purpose, .. } = plan;
@@ -104,7 +105,11 @@ impl StoreSet {
     /// Returns how far the merges are behind. It visits every table.
     pub fn measure_backlog(&self, is_idle: bool) -> Result<MergeBacklog, StoreError> {
         let contents = self.get_contents();
-        Ok(measure_backlog(contents.stores.values().map(|layout| &**layout), self.read_conditions(is_idle)?, &self.config))
+        Ok(measure_backlog(
+            contents.stores.values().map(|layout| &**layout),
+            self.read_conditions(is_idle)?,
+            &self.config,
+        ))
     }
 
     fn read_conditions(&self, is_idle: bool) -> Result<MergeConditions, StoreError> {

@@ -108,7 +108,13 @@ impl Engine for StoreEngine {
         results.map(|result| result.map_err(|error| self.handle_read_error(error))).collect()
     }
 
-    fn read_range(&self, space: SpaceId, range: &KeyRange, size: ReadAhead, visit: &mut Visitor<'_>) -> Option<ScanStep> {
+    fn read_range(
+        &self,
+        space: SpaceId,
+        range: &KeyRange,
+        size: ReadAhead,
+        visit: &mut Visitor<'_>,
+    ) -> Option<ScanStep> {
         let contents = self.stores.get_contents();
         let Some((layout, column)) = contents.find_layout(space) else { return Some(ScanStep::default()) };
         read::read_range(&*self.stores.directory, layout, (column, range), size, visit)

@@ -80,7 +80,8 @@ impl Scrubber {
     /// Also verifies the manifest.
     fn begin_pass(&mut self) -> Result<u64, StoreError> {
         let directory = &*self.stores.directory;
-        let mut numbers: Vec<_> = self.stores.get_contents().iterate_tables().map(|(_, table)| table.get_id().number).collect();
+        let mut numbers: Vec<_> =
+            self.stores.get_contents().iterate_tables().map(|(_, table)| table.get_id().number).collect();
         // In a random order, a node that restarts more often than a pass takes still reaches every table.
         fastrand::Rng::with_seed(directory.generate_nonce()).shuffle(&mut numbers);
         self.unverified_tables = Some(numbers);
@@ -123,7 +124,11 @@ impl Scrubber {
         match result.inspect_err(|error| tracing::warn!(table_number, "cannot inspect a table: {error}")) {
             Ok(step @ (InspectionStep::Continue | InspectionStep::Confirm)) => {
                 self.inspection = Some(inspection);
-                return if matches!(step, InspectionStep::Confirm) { RepairStep::Confirm } else { RepairStep::Continue };
+                return if matches!(step, InspectionStep::Confirm) {
+                    RepairStep::Confirm
+                } else {
+                    RepairStep::Continue
+                };
             }
             Ok(InspectionStep::Finished) if inspection.has_found_damage => {
                 self.clean_inspection_counts.remove(&table_number);

@@ -74,7 +74,11 @@ fn open_table(directory: &dyn Directory, record: &TableRecord, damage: &mut Dama
 }
 
 /// Returns the contents of `manifest`, or the first ones of a directory that has no valid manifest.
-fn recover_record(manifest: &Manifest, names: &[FileName], copy: &dyn MetadataCopy) -> Result<ManifestRecord, OpenError> {
+fn recover_record(
+    manifest: &Manifest,
+    names: &[FileName],
+    copy: &dyn MetadataCopy,
+) -> Result<ManifestRecord, OpenError> {
     let copied_metadata = copy.read_metadata()?;
     let Some(record) = manifest.decode_record()? else {
         // A directory gets its manifest before its first table.
@@ -91,7 +95,11 @@ fn recover_record(manifest: &Manifest, names: &[FileName], copy: &dyn MetadataCo
             metadata == copied || (copy.is_update_pending()? && !is_earlier_checkpoint(metadata, copied))
         }
     };
-    if has_last_checkpoint { Ok(record) } else { Err(OpenError::Damaged("the manifest lacks the last checkpoint".into())) }
+    if has_last_checkpoint {
+        Ok(record)
+    } else {
+        Err(OpenError::Damaged("the manifest lacks the last checkpoint".into()))
+    }
 }
 
 impl StoreSet {
@@ -103,16 +111,19 @@ impl StoreSet {
         config: StoreConfig,
         memory_limits: MemoryLimits,
     ) -> Result<Arc<Self>, OpenError> {
-        let names = directory.list_files().map_err(|error| OpenError::Io(format!("cannot list the tables: {error}")))?;
+        let names =
+            directory.list_files().map_err(|error| OpenError::Io(format!("cannot list the tables: {error}")))?;
         let mut manifest = Manifest::open(&*directory)?;
         let record = recover_record(&manifest, &names, &*metadata_copy)?;
         let mut damage = DamageState::default();
         if record.is_lost {
             damage.report_range(DamagedRange::ALL);
         }
-        let mut contents = Contents { metadata: record.metadata.clone(), is_lost: record.is_lost, ..Contents::default() };
+        let mut contents =
+            Contents { metadata: record.metadata.clone(), is_lost: record.is_lost, ..Contents::default() };
         for (store, records) in &record.stores {
-            *contents.edit_layout(*store) = records.try_map_tables(|table| open_table(&*directory, table, &mut damage))?;
+            *contents.edit_layout(*store) =
+                records.try_map_tables(|table| open_table(&*directory, table, &mut damage))?;
             contents.finish_change(memory_limits.table_bytes);
         }
         manifest.sync_copies(&*directory)?;

@@ -41,7 +41,8 @@ impl StoreDisk {
         let mut rng = self.create_rng();
         let mut tables = self.list_tables();
         tables.retain(|(store, table)| {
-            (table.get_range().start[0]..=table.get_range().end[0]).all(|column| is_eligible(join_space(*store, column)))
+            (table.get_range().start[0]..=table.get_range().end[0])
+                .all(|column| is_eligible(join_space(*store, column)))
         });
         let Some((_, table)) = rng.choice(tables) else { return false };
         let names = [FileName::Table(table.get_id().number), FileName::Keys(table.get_id().number)];
@@ -76,12 +77,16 @@ impl StoreDisk {
 
     /// Makes the running process verify all files. Returns whether any damage can be left that it has not repaired.
     pub fn scrub_engine(&self) -> bool {
-        let Some(workers) = self.get_workers() else { return true };
         let has_damage = self.list_tables().iter().any(|(_, table)| self.directory.is_damaged(table.get_id().number));
         if has_damage {
-            workers.run_scrub_pass();
+            self.run_scrub_pass();
         }
-        has_damage
+        has_damage || self.get_workers().is_none()
+    }
+
+    /// Makes the running process verify all files once.
+    pub fn run_scrub_pass(&self) {
+        self.get_workers().inspect(|workers| workers.run_scrub_pass());
     }
 
     fn list_tables(&self) -> Vec<(u64, Table)> {

@@ -247,7 +247,9 @@ impl MemoryDirectory {
 
     /// Makes every read that includes `offset` of the existing file `name` fail, until that offset is overwritten.
     pub fn make_unreadable(&self, name: FileName, offset: u64) {
-        self.change_inode(name, |inode| inode.unreadable_offsets.extend((offset < inode.data.len() as u64).then_some(offset)));
+        self.change_inode(name, |inode| {
+            inode.unreadable_offsets.extend((offset < inode.data.len() as u64).then_some(offset))
+        });
     }
 
     /// Shortens the existing file `name` to at most `size_bytes`.

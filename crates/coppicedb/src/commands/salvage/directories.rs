@@ -4,7 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
 use coppicedb_rocksdb::{
-    LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo, create_overlay, open_disk,
+    EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo, create_overlay,
+    open_disk_with_engine,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::collections::BTreeSet;
@@ -40,8 +41,15 @@ pub fn open_nodes(data_directories: &[PathBuf], overlays: &mut Overlays) -> Resu
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
             let overlay = overlays.add_overlay(&directory)?;
-            let disk =
-                open_disk(&overlay, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
+            let engine_kind = EngineKind::detect_engine(&overlay)?.unwrap_or(EngineKind::RocksDb);
+            let disk = open_disk_with_engine(
+                engine_kind,
+                &overlay,
+                runtime_directory.path(),
+                MEMORY_BYTES,
+                TableIo::Buffered,
+                Default::default(),
+            );
             let config = StorageConfig::from_memory_budget(MEMORY_BYTES);
             match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {

@@ -1,0 +1,7 @@
+//! Tests of the engine on the in-memory disk: its manifest, checkpoints, file lifetimes and damage reports.
+
+mod crashes;
+mod damage;
+mod files;
+mod harness;
+mod model;
