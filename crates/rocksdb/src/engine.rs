@@ -3,6 +3,7 @@
 //! Invariant: a checkpoint is the ingestion of one table file that holds its changes and its metadata. RocksDB syncs
 //! the file and its directory, and then adds it in one synced manifest record, so power loss keeps all of it or none.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -412,7 +413,7 @@ impl Engine for RocksEngine {
         estimate_range_bytes(&self.database, &encode_key(start.0, start.1), &encode_key(end.0, end.1))
     }
 
-    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+    fn create_snapshot(self: Arc<Self>, _: Range<SpaceId>) -> Box<dyn EngineReader> {
         Box::new(RocksSnapshot { snapshot: Snapshot::create(Arc::clone(&self.database)), engine: self })
     }
 

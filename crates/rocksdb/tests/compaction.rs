@@ -174,7 +174,7 @@ fn test_deleted_keys_free_their_space_without_further_writes() {
 fn test_deleted_range_stays_in_a_snapshot_and_is_freed_after_a_restart() {
     let directory = TempDir::new().unwrap();
     let mut store = Store::fill(&directory);
-    let snapshot = Arc::clone(&store.engine).create_snapshot();
+    let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId::ALL);
     let old_versions = store.versions.clone();
     store.delete_keys_from(KEY_COUNT / 8);
     store.write_checkpoint(&[KEY_COUNT / 2], &[]);

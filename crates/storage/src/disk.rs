@@ -1,6 +1,7 @@
 //! The interfaces to the machine. `coppicedb-rocksdb` implements them for a real disk, [`crate::memory`] in memory.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -219,8 +220,8 @@ pub trait Engine: EngineReader {
     fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
         self.write_checkpoint(&WriteBuffer::default(), metadata)
     }
-    /// Returns a reader that no later checkpoint affects.
-    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader>;
+    /// Returns a reader of `spaces` that no later checkpoint affects.
+    fn create_snapshot(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineReader>;
     /// Is called once the log has shown that the last checkpoint is not missing. Until then no stored data is deleted.
     fn confirm_recovery(&self) -> Result<(), StorageError> {
         Ok(())

@@ -10,7 +10,7 @@ pub mod directory;
 mod engine;
 mod error;
 mod layout;
-mod manifest;
+pub mod manifest;
 pub mod memory;
 pub mod merge;
 pub mod read;
@@ -18,6 +18,7 @@ pub mod table;
 
 pub use config::{Compression, StoreConfig};
 pub use directory::Directory;
+pub use engine::contents::{join_space, split_space};
 pub use engine::{MemoryLimits, Merge, MergeStep, RepairStep, Scheduler, Scrubber, StoreEngine, StoreSet, TableTotals};
 pub use error::StoreError;
 pub use layout::StoreLayout;

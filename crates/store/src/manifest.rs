@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES, OpenError};
@@ -28,11 +29,12 @@ const READ_ATTEMPT_COUNT: usize = 3;
 
 /// The contents of one generation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ManifestRecord {
+pub struct ManifestRecord {
     /// That of the last checkpoint.
     pub metadata: Option<Bytes>,
-    /// The tables were lost after that checkpoint.
-    pub is_lost: bool,
+    /// The ids of the spaces whose keys were lost after that checkpoint. Each start reports them, until the next one.
+    pub lost_spaces: Vec<Range<u64>>,
+    /// The tables of each store that has any.
     pub stores: BTreeMap<u64, StoreLayout<TableRecord>>,
 }
 
@@ -93,7 +95,7 @@ fn read_copy(directory: &dyn Directory, number: u8) -> Result<(u64, Option<Valid
 
 /// The four files of the manifest.
 #[derive(Default)]
-pub(crate) struct Manifest {
+pub struct Manifest {
     /// The last generation that was read or committed.
     current: Option<ValidCopy>,
     /// For each file, the length that can be overwritten without free space. Zero if its name may not be durable.

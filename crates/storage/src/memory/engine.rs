@@ -178,7 +178,7 @@ impl Engine for MemoryDisk {
         0
     }
 
-    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
+    fn create_snapshot(self: Arc<Self>, _: Range<SpaceId>) -> Box<dyn EngineReader> {
         Box::new(self.get_contents())
     }
 

@@ -201,7 +201,7 @@ impl Storage {
         let layers = Layers {
             active: self.layers.active.clone_spaces(&spaces),
             frozen: self.layers.frozen.clone_spaces(&spaces),
-            engine: Arc::clone(&self.engine).create_snapshot().into(),
+            engine: Arc::clone(&self.engine).create_snapshot(spaces.clone()).into(),
             copies: self.layers.copies.clone(),
             failure: Arc::clone(&self.layers.failure),
             damaged_read_count: 0.into(),

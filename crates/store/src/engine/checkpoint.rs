@@ -44,7 +44,7 @@ fn divide_changes<'a>(contents: &Contents, changes: &'a WriteBuffer) -> BTreeMap
 }
 
 impl StoreSet {
-    /// See [`coppicedb_storage::Engine::write_checkpoint`]. Without `changes`, a loss of all tables stays reported.
+    /// See [`coppicedb_storage::Engine::write_checkpoint`]. Without `changes`, lost spaces stay reported.
     pub(super) fn write_checkpoint(
         self: &Arc<Self>,
         changes: Option<&WriteBuffer>,
@@ -63,7 +63,9 @@ impl StoreSet {
         let updates = changes.map(|changes| self.write_tables(changes, &mut outputs)).transpose()?;
         outputs.commit_change(|contents| {
             contents.metadata = Some(Bytes::copy_from_slice(metadata));
-            contents.is_lost &= updates.is_none();
+            if updates.is_some() {
+                contents.lost_spaces.clear();
+            }
             for StoreUpdate { store, is_dropped, table } in updates.into_iter().flatten() {
                 if is_dropped {
                     contents.stores.remove(&store);

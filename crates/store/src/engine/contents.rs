@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
@@ -18,11 +19,12 @@ const COLUMN_BITS: u32 = u8::BITS;
 pub(super) static EMPTY_LAYOUT: LazyLock<StoreLayout> = LazyLock::new(StoreLayout::default);
 
 /// Returns the store and the column of `space`.
-pub(crate) fn split_space(space: SpaceId) -> (u64, u8) {
+pub fn split_space(space: SpaceId) -> (u64, u8) {
     (space.0 >> COLUMN_BITS, space.0 as u8)
 }
 
-pub(crate) fn join_space(store: u64, column: u8) -> SpaceId {
+/// Reverses [`split_space`].
+pub fn join_space(store: u64, column: u8) -> SpaceId {
     SpaceId(store << COLUMN_BITS | u64::from(column))
 }
 
@@ -51,8 +53,8 @@ pub struct TableTotals {
 #[derive(Clone, Default)]
 pub(crate) struct Contents {
     pub metadata: Option<Bytes>,
-    /// See [`ManifestRecord::is_lost`].
-    pub is_lost: bool,
+    /// See [`ManifestRecord::lost_spaces`].
+    pub lost_spaces: Vec<Range<u64>>,
     /// None of them is empty.
     pub stores: BTreeMap<u64, Arc<StoreLayout>>,
     pub totals: TableTotals,
@@ -64,7 +66,11 @@ impl Contents {
             let Ok(records) = layout.try_map_tables(|table| Ok::<_, Infallible>(table.get_record().clone()));
             (*store, records)
         });
-        ManifestRecord { metadata: self.metadata.clone(), is_lost: self.is_lost, stores: stores.collect() }
+        ManifestRecord {
+            metadata: self.metadata.clone(),
+            lost_spaces: self.lost_spaces.clone(),
+            stores: stores.collect(),
+        }
     }
 
     /// Returns every table with its store.
@@ -80,6 +86,15 @@ impl Contents {
     pub fn find_layout(&self, space: SpaceId) -> Option<(&StoreLayout, u8)> {
         let (store, column) = split_space(space);
         Some((self.stores.get(&store)?, column))
+    }
+
+    /// Returns contents that are valid only for reading `spaces`, and that keep no file of another store.
+    pub fn select_stores(&self, spaces: Range<SpaceId>) -> Self {
+        let stores = self
+            .stores
+            .range(split_space(spaces.start).0..)
+            .take_while(|(store, _)| join_space(**store, 0) < spaces.end);
+        Self { stores: stores.map(|(store, layout)| (*store, Arc::clone(layout))).collect(), ..Self::default() }
     }
 
     /// Returns the layout of `store` for a change. [`Self::finish_change`] must follow.

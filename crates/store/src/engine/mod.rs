@@ -12,6 +12,7 @@ mod merge_worker;
 mod scrubber;
 pub(crate) mod store_set;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -138,8 +139,8 @@ impl Engine for StoreEngine {
         self.stores.get_contents().estimate_size_bytes(start, end)
     }
 
-    fn create_snapshot(self: Arc<Self>) -> Box<dyn EngineReader> {
-        Box::new(EngineSnapshot { contents: self.stores.get_contents(), engine: self })
+    fn create_snapshot(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineReader> {
+        Box::new(EngineSnapshot { contents: self.stores.get_contents().select_stores(spaces), engine: self })
     }
 
     fn confirm_recovery(&self) -> Result<(), StorageError> {
@@ -174,7 +175,7 @@ impl Engine for StoreEngine {
 
 /// Reads the tables that it was created with, and so keeps their files.
 struct EngineSnapshot {
-    contents: Arc<Contents>,
+    contents: Contents,
     engine: Arc<StoreEngine>,
 }
 

@@ -7,7 +7,8 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use coppicedb_storage::{DamagedRange, OpenError, StorageError, is_earlier_checkpoint};
+use coppicedb_model::Key;
+use coppicedb_storage::{DamagedRange, OpenError, SpaceId, StorageError, is_earlier_checkpoint};
 use parking_lot::Mutex;
 
 use super::contents::{Contents, TableTotals};
@@ -85,8 +86,8 @@ fn recover_record(
         if names.iter().any(|name| !matches!(name, FileName::Manifest(_))) {
             return Err(OpenError::Damaged("no copy of the manifest is valid".into()));
         }
-        let is_lost = copied_metadata.is_some();
-        return Ok(ManifestRecord { metadata: copied_metadata, is_lost, ..ManifestRecord::default() });
+        let lost_spaces = Vec::from_iter(copied_metadata.is_some().then_some(SpaceId::ALL.start.0..SpaceId::ALL.end.0));
+        return Ok(ManifestRecord { metadata: copied_metadata, lost_spaces, ..ManifestRecord::default() });
     };
     let has_last_checkpoint = match (&record.metadata, &copied_metadata) {
         (_, None) => true,
@@ -116,11 +117,15 @@ impl StoreSet {
         let mut manifest = Manifest::open(&*directory)?;
         let record = recover_record(&manifest, &names, &*metadata_copy)?;
         let mut damage = DamageState::default();
-        if record.is_lost {
-            damage.report_range(DamagedRange::ALL);
+        for spaces in &record.lost_spaces {
+            let [start, end] = [spaces.start, spaces.end].map(|id| (SpaceId(id), Key::EMPTY));
+            damage.report_range(DamagedRange { start, end, ..DamagedRange::ALL });
         }
-        let mut contents =
-            Contents { metadata: record.metadata.clone(), is_lost: record.is_lost, ..Contents::default() };
+        let mut contents = Contents {
+            metadata: record.metadata.clone(),
+            lost_spaces: record.lost_spaces.clone(),
+            ..Contents::default()
+        };
         for (store, records) in &record.stores {
             *contents.edit_layout(*store) =
                 records.try_map_tables(|table| open_table(&*directory, table, &mut damage))?;

@@ -154,7 +154,7 @@ fn test_report_is_repeated_after_a_restart_until_its_discard_is_durable() {
     assert_eq!(store.scrub_files().len(), 1);
     // Without space the table is not rewritten, so only the manifest has the discard.
     let store = store.open_copy(|directory| directory.set_capacity(directory.sum_used_bytes()));
-    let snapshot = Arc::clone(&store.engine).create_snapshot();
+    let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId::ALL);
     store.scrub_files().into_iter().for_each(|range| store.engine.discard_damaged_range(range.id));
     store.finish_background_work();
     assert!(matches!(read_contents(&*snapshot), Err(StorageError::Damaged(_))));

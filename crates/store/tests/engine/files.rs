@@ -14,7 +14,7 @@ const MANIFEST_NAMES: [FileName; 4] =
 #[test]
 fn test_snapshot_keeps_its_files_until_it_is_dropped() {
     let mut store = TestStore::create_aged(1);
-    let snapshot = Arc::clone(&store.engine).create_snapshot();
+    let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId::ALL);
     let (expected, pinned_numbers) = (store.model.clone(), store.list_table_numbers());
     for _ in 0..40 {
         store.write_random_checkpoint();
@@ -25,6 +25,18 @@ fn test_snapshot_keeps_its_files_until_it_is_dropped() {
     store.finish_background_work();
     store.check_contents();
     assert!(pinned_numbers.iter().any(|number| !store.list_table_numbers().contains(number)));
+}
+
+#[test]
+fn test_snapshot_keeps_no_file_of_another_store() {
+    let mut store = TestStore::create_aged(1);
+    let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId(256)..SpaceId(512));
+    let mut changes = WriteBuffer::default();
+    [SpaceId(0)..SpaceId(256), SpaceId(512)..SpaceId(768)].into_iter().for_each(|spaces| changes.drop_spaces(spaces));
+    store.model.retain(|(space, _), _| (256..512).contains(&space.0));
+    store.write_changes(&changes);
+    store.check_contents();
+    assert_eq!(read_contents(&*snapshot).as_ref(), Ok(&store.model));
 }
 
 #[test]
