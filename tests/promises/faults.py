@@ -7,7 +7,6 @@ failed run keeps its records, logs and disks.
 import argparse
 import itertools
 import json
-import math
 import random
 import shutil
 import signal
@@ -26,6 +25,7 @@ from node_process import wait_until
 from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
 from recreation import check_recreation
+from restores import is_refusal_justified
 from roles import ROLES, find_role_errors
 from wall_clock import WallClock
 from workload import encode_key
@@ -65,6 +65,12 @@ class Faults:
         self.restorable_times: set[int] = set()
         self.crash_time = 0
         self.kill_time = 0
+        # The Unix times at which each fault began, and at which the cluster was healthy again.
+        self.outages: list[tuple[float, float]] = []
+
+    def wait_for_recovery(self, fault_time: float) -> None:
+        self.cluster.wait_until_healthy()
+        self.outages.append((fault_time, time.time()))
 
     def block_links(self, senders: list[Node], receivers: list[Node], is_one_way: bool = False) -> None:
         links = [(sender.index, receiver.index) for sender, receiver in itertools.product(senders, receivers)]
@@ -182,10 +188,11 @@ class Faults:
         print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} step_clocks")
         nodes = self.cluster.data_nodes
         clocks = [WallClock(self.directory / f"clock-{node.index}") for node in nodes]
+        fault_time = time.time()
         self.cluster.stop_nodes(nodes)
         for node, clock in zip(nodes, clocks, strict=True):
             node.start_process(clock.build_environment())
-        self.cluster.wait_until_healthy()
+        self.wait_for_recovery(fault_time)
         with subprocess.Popen([*self.client, "expiry", f"--duration={EXPIRING_ITEM_SECONDS}"]) as expiry_client:
             for node, clock in zip(nodes, clocks, strict=True):
                 for offset_seconds in (CLOCK_STEP_SECONDS, -CLOCK_STEP_SECONDS, 0):
@@ -280,9 +287,10 @@ class Faults:
             nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
             order = [node.index for node in nodes]
             print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} {fault.__name__} {order}")
+            fault_time = time.time()
             fault(nodes)
             time.sleep(0.5)
-            self.cluster.wait_until_healthy()
+            self.wait_for_recovery(fault_time)
             if restorable_time := self.cluster.get_restorable_time():
                 self.restorable_times.add(restorable_time)
 
@@ -297,14 +305,20 @@ def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
     required_times = {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}
     for restore_time in {*required_times, faults.kill_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
-        # A fault can leave a group without a leader for over 10 s. Such a time must pass the same checks.
-        if restore_time != end_time:
-            flags.append("--allow-uncertain")
         result = cluster.run_command("restore", *flags, "--json")
+        refusal = result.stderr if result.returncode and "a group did not answer" in result.stderr else ""
+        if refusal and restore_time != end_time and "clocks disagreed" not in refusal:
+            # A slow recovery can leave a group without a leader for over 10 s. Such a time must pass the same checks.
+            result = cluster.run_command("restore", *flags, "--json", "--allow-uncertain")
         if result.returncode == 0:
             job = json.loads(result.stdout)
-            bounds = [job["includes_writes_before_ms"] or 0, job["excludes_writes_after_ms"] or math.inf]
-            flags = [f"--restore-time={restore_time}", "--restore-bounds", *(str(bound / 1000) for bound in bounds)]
+            bounds_ms = [job["includes_writes_before_ms"], job["excludes_writes_after_ms"]]
+            if None in bounds_ms:
+                raise FaultTestError(f"the restore of time={restore_time} has an unknown bound: bounds_ms={bounds_ms}")
+            bounds = [bound_ms / 1000 for bound_ms in bounds_ms]
+            if refusal and not is_refusal_justified(restore_time, bounds, faults.outages):
+                raise FaultTestError(f"none of outages={faults.outages} explains the refusal: {refusal}")
+            flags = [f"--restore-time={restore_time}", "--restore-bounds", *map(str, bounds)]
             subprocess.run([*client, "restored", *flags], check=True)
         elif restore_time in required_times or "is in a gap" not in result.stderr:
             raise FaultTestError(f"the restore of time={restore_time} failed: {result.stderr}")

@@ -8,6 +8,19 @@ from record import Call
 RESTORE_MARGIN_SECONDS = 1.5
 # The bounds that a restore prints are by a node's wall clock, which must agree with the clients' within this.
 BOUND_MARGIN_SECONDS = 0.5
+# A time is refused if a bound is further from it.
+MAX_BOUND_DISTANCE_SECONDS = 10
+# The rest of that distance can be the intervals between restore points, and a part of a neighboring fault.
+MIN_OUTAGE_SECONDS = 5
+
+
+def is_refusal_justified(restore_time: int, bounds: list[float], outages: list[tuple[float, float]]) -> bool:
+    """Returns whether one of `bounds` is too far from `restore_time`, and one of `outages` explains each such bound."""
+    gaps = [sorted((bound, restore_time)) for bound in bounds if abs(bound - restore_time) > MAX_BOUND_DISTANCE_SECONDS]
+    return bool(gaps) and all(
+        any(min(end, gap_end) - max(start, gap_start) >= MIN_OUTAGE_SECONDS for start, end in outages)
+        for gap_start, gap_end in gaps
+    )
 
 
 def get_restore_interval(scan: Call) -> tuple[float, float]:

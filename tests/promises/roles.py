@@ -1,7 +1,7 @@
 """Requires that an endpoint grants an access key exactly the operations of its role, without changing an item."""
 
 from record import Call, Json
-from sdk import Sdk
+from sdk import HEADER_FORMAT_WEIGHTS, Sdk
 from workload import encode_key
 
 ROLES = ["read-only", "read-write", "admin"]
@@ -39,13 +39,20 @@ def build_requests(table: str) -> list[dict[str, Json]]:
 
 def find_role_errors(sdk: Sdk, table: str, role: str) -> list[str]:
     """`sdk` must sign with a key of `role`."""
-    # An unnumbered write can be a retry of one that applied, so its denial has status 500 and not 403.
-    sdk.header_weights["unnumbered"] = 0
     errors = []
-    for role_index, requests in enumerate(build_requests(table)):
-        for operation, request in requests.items():
-            result = sdk.execute_call(Call(operation), request).get_result()
-            expected_statuses = (403,) if role_index > ROLES.index(role) else (200, 400, 404)
-            if result.status not in expected_statuses:
-                errors.append(f"{operation} with role={role} through {result.endpoint} got status={result.status}")
+    for header_format in HEADER_FORMAT_WEIGHTS:
+        sdk.header_weights = {header_format: 1}
+        for role_index, requests in enumerate(build_requests(table)):
+            for operation, request in requests.items():
+                is_denied = role_index > ROLES.index(role)
+                if is_denied and header_format == "unnumbered" and not operation.islower():
+                    # It can be a retry of a write that applied, so its denial has status 500 and names the cause.
+                    result = sdk.execute_call(Call(operation), request, max_attempts=2).get_result()
+                    is_expected = result.status == 500 and f"has role={role};" in result.response.get("message", "")
+                else:
+                    result = sdk.execute_call(Call(operation), request).get_result()
+                    is_expected = result.status in ((403,) if is_denied else (200, 400, 404))
+                if not is_expected:
+                    call = f"{operation} with role={role} and header_format={header_format}"
+                    errors.append(f"{call} through {result.endpoint} got status={result.status}")
     return errors
