@@ -1,8 +1,9 @@
 //! Damages the copy of a document that its replica reads, and not only one that a migration has left behind.
 
 use crate::damage::{build_text, find_paths};
+use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, NodeConfig};
-use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, Term};
+use coppicedb_protocol::{Column, GroupId, LogIndex, MonotonicTime, Term};
 use coppicedb_rocksdb::{TableIo, open_disk};
 use coppicedb_storage::{Opened, Storage, StorageConfig};
 use std::collections::{BTreeMap, BTreeSet};
@@ -93,19 +94,40 @@ fn read_shards<T>(data_directory: &Path, copy_directory: &Path, read_shard: impl
     shards.map(open_shard).map(read_shard).collect()
 }
 
-/// Returns the term and the last log index of each replica of the stopped node in `data_directory`.
-pub fn list_log_ends(data_directory: &Path) -> BTreeMap<GroupId, (Term, LogIndex)> {
-    let read_ends = |Opened { storage, recovery, .. }| {
+/// Returns the result of `read_replica` for each replica of the stopped node in `data_directory`.
+fn read_replicas<T>(data_directory: &Path, read_replica: impl Fn(&Node, GroupId) -> T) -> BTreeMap<GroupId, T> {
+    let read_shard = |Opened { storage, recovery, .. }| {
         let config = NodeConfig::new("".into());
         let node = Node::open(config, storage, recovery, MonotonicTime::default(), Duration::ZERO, 0).unwrap();
-        let host = node.get_replica_host();
-        let statuses = host.list_groups().into_iter().map(|group_id| (group_id, host.get_status(group_id).unwrap()));
-        Vec::from_iter(statuses.map(|(group_id, status)| (group_id, (status.term, status.last_index))))
+        let group_ids = node.get_replica_host().list_groups();
+        Vec::from_iter(group_ids.into_iter().map(|group_id| (group_id, read_replica(&node, group_id))))
     };
-    read_shards(data_directory, &tempfile::tempdir().unwrap().path().join("copy"), read_ends)
+    read_shards(data_directory, &tempfile::tempdir().unwrap().path().join("copy"), read_shard)
         .into_iter()
         .flatten()
         .collect()
+}
+
+/// Returns the term and the last log index of each replica of the stopped node in `data_directory`.
+pub fn list_log_ends(data_directory: &Path) -> BTreeMap<GroupId, (Term, LogIndex)> {
+    read_replicas(data_directory, |node, group_id| {
+        let status = node.get_replica_host().get_status(group_id).unwrap();
+        (status.term, status.last_index)
+    })
+}
+
+/// Returns the keys that the replicas of the stopped node in `data_directory` find lost at its start. Each must be
+/// reported singly, and not as a part of a range.
+pub fn list_lost_keys(data_directory: &Path) -> BTreeSet<(GroupId, Column, Key)> {
+    let mut keys = BTreeSet::new();
+    let list_ranges = |node: &Node, group_id| node.get_replica_host().list_lost_ranges(group_id);
+    for (group_id, ranges) in read_replicas(data_directory, list_ranges) {
+        for (column, range) in ranges {
+            assert_eq!(range, KeyRange::from_key(&range.start), "group_id={group_id:?} column={column:?}");
+            keys.insert((group_id, column, range.start));
+        }
+    }
+    keys
 }
 
 /// Copies the stopped node in `data_directory` to `intact_directory`. Then damages each copy of a document that only

@@ -2,13 +2,13 @@
 
 use crate::damage::{assert_documents, find_paths, put_documents};
 use crate::harness::{Cluster, wait_until};
-use crate::live_copies::{list_copies, list_settled_tables};
+use crate::live_copies::{list_copies, list_lost_keys, list_settled_tables};
 use rustix::process::Signal;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-const MAX_SETUP_ATTEMPT_COUNT: usize = 5;
+const MAX_SETUP_ATTEMPT_COUNT: usize = 8;
 
 /// Returns the ids of the documents in each table file that has a metadata file.
 fn list_documents(data_directory: &Path) -> BTreeMap<PathBuf, BTreeSet<usize>> {
@@ -30,9 +30,9 @@ fn find_different_tables(cluster: &Cluster) -> Option<[PathBuf; 3]> {
     })
 }
 
-/// Returns a cluster with the documents whose nodes are killed, and the result of [`find_different_tables`] for it.
-/// Returns `None` if a compaction has started or ended just before the kill, and has left no such files.
-fn create_killed_cluster() -> Option<(Cluster, [PathBuf; 3])> {
+/// Returns a cluster with the documents whose nodes are killed, and have each lost a file of [`find_different_tables`].
+/// Returns `None` if a compaction has started or ended just before the kill, or if all nodes have lost the same key.
+fn create_damaged_cluster() -> Option<Cluster> {
     let mut cluster = Cluster::start_default();
     put_documents(cluster.create_client());
     cluster.assert_replicas_equal();
@@ -40,15 +40,24 @@ fn create_killed_cluster() -> Option<(Cluster, [PathBuf; 3])> {
     (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
     let paths = find_different_tables(&cluster)?;
     // The input of an interrupted compaction can be obsolete, and its loss would be no damage.
-    cluster.nodes.iter().all(|node| list_settled_tables(&node.data_dir).is_some()).then_some((cluster, paths))
+    cluster.nodes.iter().try_for_each(|node| list_settled_tables(&node.data_dir).map(drop))?;
+    paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
+    fs::File::options().write(true).open(&paths[2]).unwrap().set_len(10_000).unwrap();
+
+    // Files without a common document can share another key. Each checkpoint has the state record of each active group,
+    // so that is lost everywhere if every node loses its newest checkpoint.
+    let [first, second, third] = [0, 1, 2].map(|index| list_lost_keys(&cluster.nodes[index].data_dir));
+    let common_keys = Vec::from_iter(first.intersection(&second).filter(|key| third.contains(key)));
+    if !common_keys.is_empty() {
+        eprintln!("the setup is repeated, because each of paths={paths:?} has common_keys={common_keys:?}");
+    }
+    common_keys.is_empty().then_some(cluster)
 }
 
 #[test]
 fn test_three_nodes_that_each_lose_a_different_table_file_are_salvaged_and_recover_whole() {
-    let setup = (0..MAX_SETUP_ATTEMPT_COUNT).find_map(|_| create_killed_cluster());
-    let (mut cluster, paths) = setup.expect("a compaction has changed the table files before each kill");
-    paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
-    fs::File::options().write(true).open(&paths[2]).unwrap().set_len(10_000).unwrap();
+    let cluster = (0..MAX_SETUP_ATTEMPT_COUNT).find_map(|_| create_damaged_cluster());
+    let mut cluster = cluster.expect("each setup has met a compaction, or has lost one key on all nodes");
 
     let new_cluster = Cluster::start_default();
     let endpoint = &new_cluster.nodes[0].api_url;

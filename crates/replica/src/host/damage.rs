@@ -2,6 +2,7 @@
 //!
 //! Invariant: the storage discards damaged data only after the record of its loss is synced.
 
+use coppicedb_model::KeyRange;
 use coppicedb_protocol::{Column, GroupId, encode};
 use coppicedb_storage::DamagedRange;
 
@@ -28,6 +29,12 @@ impl ReplicaHost {
     /// Returns whether no replica has a lost key, or would have one after a restart.
     pub fn is_intact(&self) -> bool {
         self.replicas.by_group.values().all(|replica| replica.core.is_durably_intact(&self.context))
+    }
+
+    /// Returns the keys whose values this node's replica of `group_id` has lost.
+    pub fn list_lost_ranges(&self, group_id: GroupId) -> Vec<(Column, KeyRange)> {
+        let replica = self.replicas.by_group.get(&group_id);
+        replica.into_iter().flat_map(|replica| replica.core.lost_ranges.iterate_ranges()).collect()
     }
 
     pub(super) fn handle_damage(&mut self) {
