@@ -170,12 +170,14 @@ fn test_pages_wait_for_capacity_and_slow_ones_release_it() {
             assert_eq!(started_at.elapsed(), Duration::from_millis(expected_ms));
         }
         let responses = futures_util::future::join_all((0..15).map(|_| fixture.call_table("Scan", json!({})))).await;
-        // A page that gets its reservation in the last millisecond of its wait fails at its deadline instead.
-        let refusal = responses
-            .iter()
-            .find(|response| response.status != 200 && !response.body.to_string().contains("deadline"))
-            .expect("the last pages wait too long");
-        refusal.assert_error("ThrottlingException", "multi-item reads");
+        // After their samples, two pages start every 500 ms. Four of those end in time, four start too late for their
+        // deadline, and the last four get no capacity.
+        let refusals = responses.iter().filter(|response| response.status != 200);
+        let (late_pages, waiting_pages): (Vec<_>, Vec<_>) =
+            refusals.partition(|response| response.body.to_string().contains("deadline"));
+        assert_eq!((late_pages.len(), waiting_pages.len()), (4, 4), "late={late_pages:?} waiting={waiting_pages:?}");
+        late_pages.iter().for_each(|page| page.assert_error("ThrottlingException", "the deadline has passed"));
+        waiting_pages.iter().for_each(|page| page.assert_error("ThrottlingException", "multi-item reads"));
     });
 }
 

@@ -293,8 +293,8 @@ fn test_stopping_node_reports_an_unknown_outcome_only_at_the_deadline() {
 }
 
 /// Returns how long a PutItem with `headers` waits for its 500 if the backend sheds it, or its client has half-closed.
-async fn measure_unknown_outcome(headers: &str, is_half_closed: bool) -> Duration {
-    let fixture = Fixture::start_with_table().await;
+async fn measure_unknown_outcome(fixture: &Fixture, headers: &str, is_half_closed: bool) -> Duration {
+    fixture.latency.set(Duration::ZERO);
     fixture.set_interceptor(|_, _| Some(ClientError::Unknown("overload".into())));
     let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
     let mut connection = fixture.open_connection();
@@ -304,6 +304,7 @@ async fn measure_unknown_outcome(headers: &str, is_half_closed: bool) -> Duratio
         connection.0.shutdown().await.unwrap();
     }
     assert_eq!(read_statuses(&mut connection).await, [500]);
+    fixture.interceptor.take();
     started_at.elapsed()
 }
 
@@ -311,7 +312,8 @@ async fn measure_unknown_outcome(headers: &str, is_half_closed: bool) -> Duratio
 fn test_retry_that_is_not_submitted_frees_its_connection_at_once() {
     for is_half_closed in [false, true] {
         run_test(async {
-            assert_eq!(measure_unknown_outcome(&format_sdk_headers("id", 2), is_half_closed).await, Duration::ZERO);
+            let (fixture, headers) = (Fixture::start_with_table().await, format_sdk_headers("id", 2));
+            assert_eq!(measure_unknown_outcome(&fixture, &headers, is_half_closed).await, Duration::ZERO);
         });
     }
 }
@@ -327,7 +329,13 @@ fn test_original_of_a_shed_copy_does_not_apply_after_its_lifetime() {
             let mut connection = fixture.open_connection();
             let body = json!({ "TableName": TABLE, "Item": build_key("a", 1) }).to_string();
             connection.send_bytes(encode_request("PutItem", &headers, body)).await;
-            assert_eq!(measure_unknown_outcome(&headers, false).await, Duration::ZERO);
+            sleep(Duration::from_millis(1)).await;
+            let count_writes = || {
+                fixture.requests.borrow().iter().filter(|request| matches!(request, ClientRequest::Write(..))).count()
+            };
+            assert_eq!(count_writes(), 1, "the original is not in flight");
+            assert_eq!(measure_unknown_outcome(&fixture, &headers, false).await, Duration::ZERO);
+            assert_eq!(count_writes(), 2, "the copy has not reached the backend of its original");
             assert!(fixture.items.borrow().is_empty());
             for _ in 0..2 {
                 sleep(ORIGINAL_LIFETIME).await;

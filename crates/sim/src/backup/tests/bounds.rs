@@ -67,18 +67,22 @@ impl BackupCheck {
         world.wall_clock_lead = Duration::ZERO;
     }
 
-    async fn put_isolated_item(&self, topology: &Topology, hash_key: u64) {
+    /// Repeats a put through `machine` until it is acknowledged.
+    pub(super) async fn put_timed_item(&self, table_id: TableId, machine: MachineIndex, hash_key: u64) -> TimedWrite {
         loop {
-            let put = ItemAddress::new(topology.table_id, hash_key, 0).build_put(0, 0, None);
+            let put = ItemAddress::new(table_id, hash_key, 0).build_put(0, 0, None);
             let (request, started_at) =
                 (ClientRequest::Write(put, self.simulation.create_call()), self.simulation.get_time());
-            let result =
-                self.simulation.send_request_to(topology.data_machines[0], request, started_at + REQUEST_TIMEOUT).await;
+            let result = self.simulation.send_request_to(machine, request, started_at + REQUEST_TIMEOUT).await;
             if let Ok(WriteOutcome::Applied { timestamp, .. }) = crate::client::convert_result(result) {
-                let ended_at = self.simulation.get_time();
-                return topology.writes.borrow_mut().push(TimedWrite { started_at, ended_at, timestamp });
+                return TimedWrite { started_at, ended_at: self.simulation.get_time(), timestamp };
             }
         }
+    }
+
+    async fn put_isolated_item(&self, topology: &Topology, hash_key: u64) {
+        let write = self.put_timed_item(topology.table_id, topology.data_machines[0], hash_key).await;
+        topology.writes.borrow_mut().push(write);
     }
 
     /// Writes items 1 and 2 through a data machine, and returns a second between them.
