@@ -23,6 +23,47 @@ def build_definition(table_name: str, sort_key_type: str = "N") -> JsonObject:
     }
 
 
+def build_index(
+    name: str, hash_names: list[str], sort_names: list[str], projection: str | list[str] = "KEYS_ONLY"
+) -> JsonObject:
+    """Returns the definition of an index. `projection` is a type, or the included attributes."""
+    keys = [(key, "HASH") for key in hash_names] + [(key, "RANGE") for key in sort_names]
+    return {
+        "IndexName": name,
+        "KeySchema": [{"AttributeName": key, "KeyType": key_type} for key, key_type in keys],
+        "Projection": {"ProjectionType": projection}
+        if isinstance(projection, str)
+        else {"ProjectionType": "INCLUDE", "NonKeyAttributes": projection},
+    }
+
+
+def define_attributes(definitions: list[JsonObject]) -> list[JsonObject]:
+    """Returns the key attributes of tables and indexes. Only `sk` and `price` are numbers."""
+    names = sorted({key["AttributeName"] for definition in definitions for key in definition["KeySchema"]})
+    return [{"AttributeName": name, "AttributeType": "N" if name in ("sk", "price") else "S"} for name in names]
+
+
+def build_indexed_definition(
+    table_name: str, global_indexes: list[JsonObject], local_indexes: list[JsonObject]
+) -> JsonObject:
+    definition = build_definition(table_name)
+    return definition | {
+        "AttributeDefinitions": define_attributes([definition, *global_indexes, *local_indexes]),
+        "GlobalSecondaryIndexes": global_indexes,
+        "LocalSecondaryIndexes": local_indexes,
+    }
+
+
+def add_index(client: Any, table_name: str, index: JsonObject) -> JsonObject:
+    """Starts to create a global index, and returns the description of its table."""
+    parameters = {
+        "AttributeDefinitions": define_attributes([index]),
+        "GlobalSecondaryIndexUpdates": [{"Create": index}],
+    }
+    description: JsonObject = client.update_table(TableName=table_name, **parameters)["TableDescription"]
+    return description
+
+
 def build_item(hash_key: str, sort_key: int, **attributes: int | str) -> JsonObject:
     """Returns an item in DynamoDB JSON. Without `attributes` it is also the key."""
     values: dict[str, int | str] = {"pk": hash_key, "sk": sort_key, **attributes}

@@ -13,7 +13,7 @@ import pytest
 import s3_server
 from cluster import start_cluster
 from node_process import wait_until, write_credentials_file
-from tables import build_definition, build_item, put_items
+from tables import build_index, build_indexed_definition, build_item, put_items
 
 BUCKET = "archive"
 KEY_FLAGS = ["--hash-key", "pk:S", "--sort-key", "sk:N"]
@@ -34,8 +34,9 @@ class Fixture:
         result = subprocess.run([self.cluster.binary, *arguments, *flags], capture_output=True, text=True, timeout=300)
         return json.loads(result.stdout) if result.returncode == 0 else result.stderr
 
-    def scan_items(self, table):
-        return [item for page in self.client.get_paginator("scan").paginate(TableName=table) for item in page["Items"]]
+    def scan_items(self, table, **parameters):
+        pages = self.client.get_paginator("scan").paginate(TableName=table, **parameters)
+        return [item for page in pages for item in page["Items"]]
 
     def read_objects(self, prefix):
         keys = [entry["Key"] for entry in self.s3.list_objects_v2(Bucket=BUCKET, Prefix=prefix)["Contents"]]
@@ -69,7 +70,7 @@ def format_lines(items, line_end="\n"):
 
 def test_restore_and_export_undo_a_bad_deploy(fixture):
     client, source = fixture.client, f"s3://{BUCKET}/game"
-    client.create_table(**build_definition("wallets"))
+    client.create_table(**build_indexed_definition("wallets", [build_index("by_text", ["text"], ["pk"], "ALL")], []))
     put_items(client, "wallets", [build_item(f"player{index}", 0, gold=index, text="x" * 500) for index in range(500)])
     assert fixture.run_command("backup", "start", "--destination", source, *fixture.s3_flags)["is_running"]
     deposit = {"UpdateExpression": "ADD gold :n", "ExpressionAttributeValues": {":n": {"N": "7"}}}
@@ -95,6 +96,9 @@ def test_restore_and_export_undo_a_bad_deploy(fixture):
     assert "outside the backup" in fixture.run_command(*restore, "--time", "2020-01-01T00:00:00Z")
     assert fixture.run_command(*restore, "--time", good_time, "--table-suffix", "-good")["table_count"] == 1
     assert fixture.scan_items("wallets-good") == expected_items
+    assert fixture.scan_items("wallets-good", IndexName="by_text") == sorted(
+        expected_items, key=lambda item: item["pk"]["S"]
+    )
 
     destination = f"s3://{BUCKET}/exports"
     fixture.run_command("export", "wallets", "--destination", destination, "--time", good_time, *fixture.s3_flags)

@@ -101,8 +101,8 @@ def test_wrong_credentials_are_refused(cluster):
 
 
 def test_unsupported_features_are_named(client, cluster, table):
-    with expect_error("ValidationException", "secondary indexes"):
-        client.scan(TableName=table, IndexName="by_owner")
+    with expect_error("ValidationException", "encryption at rest"):
+        client.update_table(TableName=table, SSESpecification={"Enabled": True})
     with expect_error("ValidationException", "Streams"):
         client.update_table(TableName=table, StreamSpecification={"StreamEnabled": True})
     with expect_error("UnknownOperationException", "PartiQL"):

@@ -1,4 +1,4 @@
-"""Runs the JavaScript SDK tests and the example against the cluster."""
+"""Runs the JavaScript SDK tests and the examples against the cluster."""
 
 import subprocess
 import sys
@@ -9,6 +9,21 @@ DIRECTORY = Path(__file__).parent
 
 def test_javascript_sdk():
     subprocess.run(["node", "--test", "sdk.test.js"], cwd=DIRECTORY / "javascript", check=True, timeout=300)
+
+
+def test_javascript_sdk_and_electrodb_use_indexes():
+    subprocess.run(["node", "--test", "indexes.test.js"], cwd=DIRECTORY / "javascript", check=True, timeout=300)
+
+
+def test_auction_house_example():
+    command = [sys.executable, DIRECTORY.parent.parent / "examples" / "auction_house.py", "--use-aws-credentials"]
+    assert subprocess.check_output(command, text=True, timeout=300).splitlines() == [
+        "swords: rapier for 25, sabre for 40",
+        "bob buys the rapier: True",
+        "eve buys the rapier: False",
+        "swords: sabre for 40",
+        "the rapier belongs to bob",
+    ]
 
 
 def test_trading_example_uses_endpoint_of_environment():

@@ -1,9 +1,9 @@
-"""PynamoDB's models, optimistic locking, batches and transactions."""
+"""PynamoDB's models, optimistic locking, batches, transactions and indexes."""
 
 from datetime import timedelta
 
 import pytest
-from pynamodb import attributes
+from pynamodb import attributes, indexes
 from pynamodb.connection import Connection
 from pynamodb.exceptions import PutError, TransactWriteError
 from pynamodb.models import Model
@@ -66,3 +66,43 @@ def test_transactions(cluster, model):
     assert found.get().owner == "bob"
     with pytest.raises(model.DoesNotExist):
         missing.get()
+
+
+def test_global_and_local_indexes(cluster, table_name):
+    class KindIndex(indexes.GlobalSecondaryIndex):
+        Meta = type(
+            "Meta",
+            (),
+            {
+                "index_name": "by_kind",
+                "projection": indexes.AllProjection(),
+                "read_capacity_units": 2,
+                "write_capacity_units": 1,
+            },
+        )
+        kind = attributes.UnicodeAttribute(hash_key=True)
+        price = attributes.NumberAttribute(range_key=True)
+
+    class PriceIndex(indexes.LocalSecondaryIndex):
+        Meta = type("Meta", (), {"index_name": "by_price", "projection": indexes.KeysOnlyProjection()})
+        seller = attributes.UnicodeAttribute(hash_key=True)
+        price = attributes.NumberAttribute(range_key=True)
+
+    class Offer(Model):
+        Meta = type("Meta", (), {"table_name": table_name, "host": cluster.endpoints[1], "region": "us-east-1"})
+        seller = attributes.UnicodeAttribute(hash_key=True)
+        slot = attributes.NumberAttribute(range_key=True)
+        kind = attributes.UnicodeAttribute()
+        price = attributes.NumberAttribute()
+        by_kind = KindIndex()
+        by_price = PriceIndex()
+
+    Offer.create_table(read_capacity_units=1, write_capacity_units=1, wait=True)
+    for slot in range(10):
+        Offer("ada", slot, kind=["sword", "shield"][slot % 2], price=100 - slot).save()
+    offers = Offer.by_kind.query("sword", Offer.price < 99, consistent_read=True, page_size=2)
+    assert [offer.slot for offer in offers] == [8, 6, 4, 2]
+    assert [offer.slot for offer in Offer.by_price.query("ada", consistent_read=True, limit=2)] == [9, 8]
+    assert (Offer.by_kind.count("shield"), len(list(Offer.by_kind.scan(page_size=3)))) == (5, 10)
+    assert Offer.describe_table()["GlobalSecondaryIndexes"][0]["ProvisionedThroughput"]["ReadCapacityUnits"] == 2
+    Offer.delete_table()

@@ -1,7 +1,7 @@
 //! Error responses. The type tells an SDK whether to retry, and the caller whether anything was applied.
 
-use coppicedb_model::ValidationError;
-use coppicedb_protocol::{AMBIGUOUS_CALL_REASON, ClientError};
+use coppicedb_model::{TableId, ValidationError};
+use coppicedb_protocol::{AMBIGUOUS_CALL_REASON, ClientError, FailureCause};
 
 /// A longer message is truncated, since it can quote client input.
 const MAX_MESSAGE_BYTES: usize = 2_048;
@@ -105,6 +105,8 @@ pub(crate) struct ApiError {
     pub message: String,
     /// Further members of the response object as JSON text, each preceded by a comma.
     pub extra_members: Vec<u8>,
+    /// The feed whose backlog has refused a write.
+    pub backlogged_feed_id: Option<TableId>,
 }
 
 impl ApiError {
@@ -114,7 +116,7 @@ impl ApiError {
 
     #[cold]
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), extra_members: Vec::new() }
+        Self { kind, message: message.into(), extra_members: Vec::new(), backlogged_feed_id: None }
     }
 
     pub fn from_invalid_input(message: impl Into<String>) -> Self {
@@ -183,6 +185,11 @@ impl From<ClientError> for ApiError {
             ClientError::Unknown(_) => ErrorKind::Unknown,
             ClientError::TableDropped => ErrorKind::TableDropped,
         };
-        Self::new(kind, error.to_string())
+        let backlogged_feed_id = match error {
+            ClientError::Refused(FailureCause::Overload(overload))
+            | ClientError::Unknown(FailureCause::Overload(overload)) => overload.feed_id,
+            _ => None,
+        };
+        Self { backlogged_feed_id, ..Self::new(kind, error.to_string()) }
     }
 }

@@ -5,18 +5,21 @@
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use coppicedb_model::{KeySchema, TableId};
-use coppicedb_protocol::{ClusterMap, RefusedTries, RequestDate, TableRecord};
+use coppicedb_protocol::{ClusterMap, GroupId, IndexRecord, RefusedTries, RequestDate, TableRecord};
 use rustc_hash::FxHashMap;
 use std::rc::Rc;
 
 /// Of an invalid name in its error message.
 const MAX_QUOTED_BYTES: usize = 300;
 
-/// The immutable properties of a table. Each thread has a copy, so that no reference count is shared.
+/// The properties of a table that requests need. Each thread has a copy, so that no reference count is shared.
 pub(crate) struct Table {
     pub id: TableId,
     pub name: String,
     pub key_schema: KeySchema,
+    pub root_group_id: GroupId,
+    /// They can be outdated. The id of a feed is never reused either.
+    pub indexes: Vec<IndexRecord>,
     /// The writes that can have been refused before the table had its name.
     pub refused_tries: Option<RefusedTries>,
 }
@@ -57,6 +60,8 @@ impl TableCache {
             id: record.id,
             name: record.name.clone(),
             key_schema: record.key_schema.clone(),
+            root_group_id: record.root_group_id,
+            indexes: record.settings.indexes.clone(),
             refused_tries,
         });
         self.tables.insert(record.name.as_str().into(), table.clone());

@@ -1,13 +1,13 @@
 //! Typed requests to the cluster. After any error, the caller can repeat them.
 
-use crate::FeedHost;
-use coppicedb_model::{Key, KeyRange, TableId};
+use crate::{FeedClient, FeedHost};
+use coppicedb_model::TableId;
 use coppicedb_protocol::{
     ClientRequest, ClientResponse, FeedRequest, FeedResponse, GroupError, GroupId, GroupRequest, GroupResponse,
-    JobRequest, JobResponse, Timestamp, Watermarks,
+    JobRequest, JobResponse, Watermarks,
 };
 
-pub(crate) async fn call_node(host: &impl FeedHost, request: JobRequest) -> Option<JobResponse> {
+pub(crate) async fn call_node(host: &impl FeedClient, request: JobRequest) -> Option<JobResponse> {
     match host.execute_request(ClientRequest::Job(Box::new(request))).await {
         Ok(ClientResponse::Job(response)) => Some(response),
         _ => None,
@@ -16,7 +16,7 @@ pub(crate) async fn call_node(host: &impl FeedHost, request: JobRequest) -> Opti
 
 /// Sends `request` to `group_id`, or else to the owner of its key.
 pub(crate) async fn call_group(
-    host: &impl FeedHost,
+    host: &impl FeedClient,
     group_id: Option<GroupId>,
     request: FeedRequest,
 ) -> Result<FeedResponse, GroupError> {
@@ -40,19 +40,6 @@ pub async fn fetch_watermarks(host: &impl FeedHost, feed_id: TableId) -> Result<
     let group_id = map.tables.get(&feed_id).ok_or(GroupError::NotReady)?.root_group_id;
     match call_group(host, Some(group_id), FeedRequest::GetWatermarks { feed_id }).await? {
         FeedResponse::Watermarks(watermarks) => Ok(watermarks),
-        _ => Err(GroupError::Unknown),
-    }
-}
-
-/// Queues the entries of the index `feed_id` for the first items of `range`, which is a nonempty range of its source
-/// table. Returns the start of the rest of `range`, and the value of `delivered` at which the index has those entries.
-pub async fn backfill_page(
-    host: &impl FeedHost,
-    feed_id: TableId,
-    range: KeyRange,
-) -> Result<(Key, Timestamp), GroupError> {
-    match call_group(host, None, FeedRequest::Backfill { feed_id, range }).await? {
-        FeedResponse::Backfilled { next_key, sequence } => Ok((next_key, sequence)),
         _ => Err(GroupError::Unknown),
     }
 }

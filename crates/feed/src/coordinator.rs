@@ -8,7 +8,7 @@ use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL};
 use crate::watermarks::{Marks, Round, WatermarkTracker};
 use coppicedb_protocol::{CatalogRequest, ClientRequest, ClusterMap, FeedRequest, FeedResponse, GroupId, Timestamp};
 use futures_util::future::join_all;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Bounds the rate of the coordinator's messages in a large cluster.
 const MIN_INTERVAL_PER_GROUP: Duration = Duration::from_micros(500);
@@ -20,15 +20,21 @@ struct Coordinator {
     /// The sequence of each group's latest mark.
     previous_sequences: BTreeMap<GroupId, Timestamp>,
     tracker: WatermarkTracker,
+    /// A group of the latest round has reported waiting readers.
+    has_readers: bool,
 }
 
-pub(crate) async fn run_rounds(host: &impl FeedHost, config: FeedConfig) {
+pub(crate) async fn run_rounds(host: &impl FeedHost, config: FeedConfig, is_coordinator: &Cell<bool>) {
     let mut coordinator = Coordinator::default();
     loop {
         let mut interval = IDLE_INTERVAL;
-        if let Some(rank) = find_leading_rank(host).await {
+        let rank = find_leading_rank(host).await;
+        is_coordinator.set(rank.is_some());
+        if let Some(rank) = rank {
             coordinator.run_round(host, rank).await;
-            interval = config.round_interval.max(MIN_INTERVAL_PER_GROUP * host.get_map().groups.len() as u32);
+            let round_interval =
+                if coordinator.has_readers { config.fast_round_interval } else { config.round_interval };
+            interval = round_interval.max(MIN_INTERVAL_PER_GROUP * host.get_map().groups.len() as u32);
         }
         host.sleep_for(interval).await;
     }
@@ -71,11 +77,14 @@ impl Coordinator {
     }
 
     async fn run_round(&mut self, host: &impl FeedHost, rank: u8) {
+        let earlier_sequences = self.previous_sequences.clone();
         let marks = self.mark_groups(host, rank).await;
+        self.has_readers = false;
         let map = wait_for_map(host, marks.values().map(|mark| mark.map_version).max().unwrap_or(0)).await;
         let Some(round) = Round::from_marks(&map, &marks) else { return tracing::debug!(?marks, "round discarded") };
         tracing::trace!(?round);
-        self.tracker.record_round(&map.feeds, &round);
+        self.has_readers = marks.values().any(|mark| mark.has_readers);
+        self.tracker.record_round(&map, &round, &earlier_sequences);
         let (feed_version, sequence) = round.get_barrier();
         let mut barriers = map.feeds.iterate_feeds().flat_map(|feed| feed.end.into_iter().chain([feed.start]));
         if barriers.any(|barrier| barrier.is_completed_by(feed_version)) {

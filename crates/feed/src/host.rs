@@ -13,24 +13,33 @@ pub struct FeedConfig {
     pub batch_interval: Duration,
     /// The least pause between two rounds of marks.
     pub round_interval: Duration,
+    /// That pause while consistent reads wait for rounds.
+    pub fast_round_interval: Duration,
 }
 
 impl Default for FeedConfig {
     fn default() -> Self {
-        Self { batch_interval: Duration::from_millis(10), round_interval: Duration::from_millis(100) }
+        Self {
+            batch_interval: Duration::from_millis(10),
+            round_interval: Duration::from_millis(100),
+            fast_round_interval: Duration::from_millis(5),
+        }
     }
 }
 
-/// A node. Neither it nor its futures need to be `Send`.
-pub trait FeedHost {
+/// A way to reach the cluster. Neither it nor its futures need to be `Send`.
+pub trait FeedClient {
+    /// Executes a request on a node, within the usual timeout of a request.
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+}
+
+/// A node that runs the tasks of feeds.
+pub trait FeedHost: FeedClient {
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;
 
     /// Returns the node's copy of the cluster map.
     fn get_map(&self) -> Arc<ClusterMap>;
-
-    /// Executes a request on the node, within the usual timeout of a request.
-    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
 
     /// Completes after `duration`.
     fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()>;

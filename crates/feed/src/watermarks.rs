@@ -1,11 +1,11 @@
 //! Computes the watermarks of feeds from rounds of marks. It performs no I/O.
 
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClusterMap, FeedCatalog, FeedMark, FeedRecord, GroupId, Timestamp, Watermarks};
+use coppicedb_protocol::{ClusterMap, FeedMark, FeedRecord, GroupId, Timestamp, Watermarks};
 use std::collections::{BTreeMap, VecDeque};
 
 /// While delivery is stalled, further rounds replace the last one.
-const MAX_UNDELIVERED_ROUND_COUNT: usize = 64;
+const MAX_PENDING_ROUND_COUNT: usize = 64;
 
 pub(crate) type Marks = BTreeMap<GroupId, FeedMark>;
 
@@ -48,10 +48,18 @@ struct FeedProgress {
     watermarks: Watermarks,
     /// For earlier rounds, the value of `resolved` that holds once `delivered` is reached. The oldest is first.
     undelivered_rounds: VecDeque<Watermarks>,
+    /// For earlier rounds, the value of `visible` that holds once `resolved` is reached. The oldest is first.
+    unresolved_rounds: VecDeque<Watermarks>,
+}
+
+fn append_round(rounds: &mut VecDeque<Watermarks>, round: Watermarks) {
+    rounds.truncate(MAX_PENDING_ROUND_COUNT - 1);
+    rounds.push_back(round);
 }
 
 impl FeedProgress {
-    fn record_round(&mut self, feed: &FeedRecord, round: &Round) {
+    /// The root group of the feed's table has issued `ticket` before `round` began.
+    fn record_round(&mut self, feed: &FeedRecord, round: &Round, ticket: Timestamp) {
         // An earlier round can lack the root group of a new table, whose clock can be behind.
         let has_started = round.lowest_feed_version >= feed.start.feed_version;
         // A reader could pass the end, and would get the records above it again from the next generation.
@@ -61,15 +69,24 @@ impl FeedProgress {
         }
         // A change with a commit timestamp below the end can have a sequence above it, so `resolved` stops earlier.
         if feed.end.is_none() {
-            self.undelivered_rounds.truncate(MAX_UNDELIVERED_ROUND_COUNT - 1);
-            self.undelivered_rounds
-                .push_back(Watermarks { delivered: round.highest_sequence, resolved: round.lowest_closed });
+            let (highest, zeros) = (round.highest_sequence, Watermarks::default());
+            append_round(
+                &mut self.undelivered_rounds,
+                Watermarks { delivered: highest, resolved: round.lowest_closed, ..zeros },
+            );
+            // A write that was acknowledged before the round has a commit timestamp below some mark of it.
+            append_round(&mut self.unresolved_rounds, Watermarks { resolved: highest, visible: ticket, ..zeros });
         }
         let bounds = [round.lowest_queue_heads.get(&feed.id).copied(), feed.get_end_sequence()];
         let delivered = bounds.into_iter().flatten().fold(round.lowest_sequence, Ord::min);
         self.watermarks.delivered = self.watermarks.delivered.max(delivered);
         while let Some(reached) =
             self.undelivered_rounds.pop_front_if(|earlier| earlier.delivered <= self.watermarks.delivered)
+        {
+            self.watermarks.advance_to(reached);
+        }
+        while let Some(reached) =
+            self.unresolved_rounds.pop_front_if(|earlier| earlier.resolved <= self.watermarks.resolved)
         {
             self.watermarks.advance_to(reached);
         }
@@ -83,11 +100,18 @@ pub(crate) struct WatermarkTracker {
 }
 
 impl WatermarkTracker {
-    /// `catalog` must be that of the map with which `round` was built.
-    pub(crate) fn record_round(&mut self, catalog: &FeedCatalog, round: &Round) {
-        self.feeds.retain(|&feed_id, _| catalog.get_feed(feed_id).is_some());
-        for feed in catalog.iterate_feeds() {
-            self.feeds.entry(feed.id).or_default().record_round(feed, round);
+    /// `round` must have been built with `map`. The groups have issued `earlier_sequences` before it began.
+    pub(crate) fn record_round(
+        &mut self,
+        map: &ClusterMap,
+        round: &Round,
+        earlier_sequences: &BTreeMap<GroupId, Timestamp>,
+    ) {
+        self.feeds.retain(|&feed_id, _| map.feeds.get_feed(feed_id).is_some());
+        for feed in map.feeds.iterate_feeds() {
+            let table = map.tables.get(&feed.definition.table_id);
+            let ticket = table.and_then(|table| earlier_sequences.get(&table.root_group_id).copied());
+            self.feeds.entry(feed.id).or_default().record_round(feed, round, ticket.unwrap_or_default());
         }
     }
 
@@ -118,7 +142,8 @@ mod tests {
             parent_id: None,
         };
         let start = FeedBarrier { feed_version: FEED_VERSION, sequence: None };
-        map.feeds.set_feed(FEED, Some(FeedRecord { id: FEED, definition, start, end }.into()));
+        map.feeds
+            .set_feed(FEED, Some(FeedRecord { id: FEED, definition, start, end, unfilled_ranges: Vec::new() }.into()));
         map
     }
 
@@ -133,8 +158,8 @@ mod tests {
 
     /// Returns `delivered` and `resolved` after the round of `marks`.
     fn run_round(tracker: &mut WatermarkTracker, map: &ClusterMap, marks: [FeedMark; 2]) -> (u64, u64) {
-        tracker.record_round(&map.feeds, &build_round(map, marks).unwrap());
-        let Watermarks { delivered, resolved } = tracker.collect_watermarks()[&FEED];
+        tracker.record_round(map, &build_round(map, marks).unwrap(), &BTreeMap::new());
+        let Watermarks { delivered, resolved, .. } = tracker.collect_watermarks()[&FEED];
         (delivered.0, resolved.0)
     }
 
@@ -147,6 +172,20 @@ mod tests {
         assert_eq!(run_round(tracker, map, [build_mark(30), with_queue]), (19, 0));
         assert_eq!(run_round(tracker, map, [build_mark(35), build_mark(50)]), (35, 8));
         assert_eq!(run_round(tracker, map, [build_mark(60), build_mark(70)]), (60, 35));
+    }
+
+    #[test]
+    fn test_ticket_is_visible_once_the_highest_sequence_of_a_later_round_is_resolved() {
+        let (mut progress, map) = (FeedProgress::default(), &build_map(2, None));
+        for (ticket, sequence, closed, expected) in [(1, 10, 9, 0), (10, 20, 9, 0), (20, 30, 15, 1), (30, 40, 40, 30)] {
+            let marks = [build_mark(sequence), FeedMark { closed: Timestamp(closed), ..build_mark(sequence) }];
+            progress.record_round(
+                map.feeds.get_feed(FEED).unwrap(),
+                &build_round(map, marks).unwrap(),
+                Timestamp(ticket),
+            );
+            assert_eq!(progress.watermarks.visible, Timestamp(expected), "ticket={ticket}");
+        }
     }
 
     #[test]

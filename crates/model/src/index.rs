@@ -5,8 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::schema::{MAX_HASH_KEY_BYTES, MAX_SORT_KEY_BYTES};
-use crate::{Item, Key, KeyAttribute, KeySchema, TableId, build_key};
+use crate::error::{Result, ValidationError, format_excerpt};
+use crate::node::tag;
+use crate::schema::{KeyTerm, MAX_HASH_KEY_BYTES, MAX_SORT_KEY_BYTES, validate_query_filter};
+use crate::{Condition, Item, Key, KeyAttribute, KeyRange, KeySchema, TableId, build_key};
 
 const ESCAPED_ZERO: [u8; 2] = [0, u8::MAX];
 /// Below every byte and every escaped zero, so a value precedes the values that it is a prefix of.
@@ -34,21 +36,183 @@ pub struct IndexSchema {
     pub projection: IndexProjection,
 }
 
+fn append_escaped(payload: &[u8], encoded: &mut Vec<u8>) {
+    for &byte in payload {
+        if byte == 0 { encoded.extend(ESCAPED_ZERO) } else { encoded.push(byte) }
+    }
+}
+
+fn append_terminated(payload: &[u8], encoded: &mut Vec<u8>) {
+    append_escaped(payload, encoded);
+    encoded.extend(TERMINATOR);
+}
+
 /// Returns `None` if one of `attributes` is missing or invalid in `item`, or if together they exceed `limit_bytes`.
 fn encode_attributes(attributes: &[KeyAttribute], item: &Item, mut limit_bytes: usize) -> Option<Vec<u8>> {
     let mut encoded = Vec::new();
     for attribute in attributes {
         let payload = attribute.validate_value(item.get_attribute(&attribute.name)?.0, limit_bytes).ok()?;
         limit_bytes -= payload.len();
-        for &byte in payload {
-            if byte == 0 { encoded.extend(ESCAPED_ZERO) } else { encoded.push(byte) }
-        }
-        encoded.extend(TERMINATOR);
+        append_terminated(payload, &mut encoded);
     }
     Some(encoded)
 }
 
+/// Checks those of `attributes` that `item` has. Together they can have `limit_bytes`.
+fn validate_attributes(index_name: &str, attributes: &[KeyAttribute], item: &Item, limit_bytes: usize) -> Result<()> {
+    let mut size_bytes = 0;
+    for KeyAttribute { name, key_type } in attributes {
+        let Some(value) = item.get_attribute(name) else { continue };
+        size_bytes += value.0.payload.len();
+        if value.0.tag != key_type.get_tag() {
+            let (expected, actual) = (key_type.get_type_name(), value.get_type_name());
+            return Err(ValidationError::from_invalid_parameter(format_args!(
+                "Type mismatch for Index Key {name} Expected: {expected} Actual: {actual} IndexName: {index_name}"
+            )));
+        } else if value.0.payload.is_empty() {
+            let type_name = if value.0.tag == tag::STRING { "string" } else { "binary" };
+            return Err(ValidationError::new(format!(
+                "One or more parameter values are not valid. A value specified for a secondary index key is not \
+                 supported. The AttributeValue for a key attribute cannot contain an empty {type_name} value. \
+                 IndexName: {index_name}, IndexKey: {name}"
+            )));
+        } else if size_bytes > limit_bytes {
+            return Err(ValidationError::from_invalid_parameter(format_args!(
+                "Size limit exceeded for Index Key {name} Actual Size: {size_bytes} bytes Max Size: {limit_bytes} \
+                 bytes IndexName: {index_name}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn create_missed_element_error(name: &str) -> ValidationError {
+    ValidationError::new(format!("Query condition missed key schema element: {name}"))
+}
+
+/// Encodes the values of `terms`, which must state an equality for each of `attributes`.
+fn encode_equalities(
+    attributes: &[KeyAttribute],
+    terms: &[Option<KeyTerm<'_>>],
+    limit_bytes: usize,
+) -> Result<Vec<u8>> {
+    let mut encoded = Vec::new();
+    for (attribute, term) in attributes.iter().zip(terms) {
+        let name = &attribute.name;
+        let term = term.as_ref().ok_or_else(|| create_missed_element_error(name))?;
+        if term.operator != tag::EQUAL {
+            return Err(ValidationError::new(format!("Query key condition not supported: {name} requires =")));
+        }
+        append_terminated(attribute.validate_value(term.value, limit_bytes)?, &mut encoded);
+    }
+    Ok(encoded)
+}
+
 impl IndexSchema {
+    /// Iterates over the hash attributes and then the sort attributes.
+    pub fn iterate_attributes(&self) -> impl Iterator<Item = &KeyAttribute> {
+        self.hash_attributes.iter().chain(&self.sort_attributes)
+    }
+
+    /// Checks that each key attribute of the index is missing in `item` or valid.
+    pub fn validate_item(&self, index_name: &str, item: &Item) -> Result<()> {
+        validate_attributes(index_name, &self.hash_attributes, item, MAX_HASH_KEY_BYTES)?;
+        validate_attributes(index_name, &self.sort_attributes, item, MAX_SORT_KEY_BYTES)
+    }
+
+    /// Returns whether both items have the same values for the key attributes of the index.
+    pub fn has_same_key(&self, left: &Item, right: &Item) -> bool {
+        self.iterate_attributes().all(|key| left.get_attribute(&key.name) == right.get_attribute(&key.name))
+    }
+
+    fn is_key_attribute(&self, table_schema: &KeySchema, name: &str) -> bool {
+        table_schema.iterate_attributes().chain(self.iterate_attributes()).any(|key| key.name == name)
+    }
+
+    /// Returns whether entries have the top-level attribute `name` of their items.
+    pub fn is_projected(&self, table_schema: &KeySchema, name: &str) -> bool {
+        match &self.projection {
+            IndexProjection::All => true,
+            IndexProjection::Include(names) if names.iter().any(|included_name| included_name == name) => true,
+            _ => self.is_key_attribute(table_schema, name),
+        }
+    }
+
+    /// Returns the key attributes of the index and of the table, as in `LastEvaluatedKey`.
+    pub fn extract_key(&self, table_schema: &KeySchema, entry: &Item) -> Item {
+        Item::from_attributes(entry.iterate_attributes().filter(|(name, _)| self.is_key_attribute(table_schema, name)))
+    }
+
+    /// Validates that `key_attributes` is a result of [`Self::extract_key`], and returns the key of its entry.
+    pub fn build_lookup_key(&self, index_id: TableId, table_schema: &KeySchema, key_attributes: &Item) -> Result<Key> {
+        let item_key = table_schema.build_item_key(index_id, key_attributes)?;
+        let has_only_keys =
+            key_attributes.iterate_attributes().all(|(name, _)| self.is_key_attribute(table_schema, name));
+        self.build_entry_key(index_id, &item_key, key_attributes).filter(|_| has_only_keys).ok_or_else(|| {
+            ValidationError::new("it must have exactly the key attributes of the index and of the table")
+        })
+    }
+
+    /// Checks that the `filter` of a Query names no key attribute of the index.
+    pub fn validate_query_filter(&self, filter: &Condition) -> Result<()> {
+        validate_query_filter(self.iterate_attributes(), filter)
+    }
+
+    /// Validates `key_condition` and returns the keys of the entries that satisfy it. It must have an equality for each
+    /// hash attribute. It can restrict the first sort attributes, of which only the last can have another operator.
+    pub fn build_key_range(&self, index_id: TableId, key_condition: &Condition) -> Result<KeyRange> {
+        let mut terms: Vec<Option<KeyTerm<'_>>> = self.iterate_attributes().map(|_| None).collect();
+        let mut foreign_name = None;
+        for node in key_condition.collect_conjuncts() {
+            let term = KeyTerm::from_node(node)?;
+            match self.iterate_attributes().position(|key| key.name.as_bytes() == term.name) {
+                Some(index) if terms[index].is_none() => terms[index] = Some(term),
+                Some(_) => {
+                    return Err(ValidationError::new(
+                        "KeyConditionExpressions must only contain one condition per key",
+                    ));
+                }
+                None => foreign_name = Some(format_excerpt(term.name)),
+            }
+        }
+        if let Some(name) = foreign_name {
+            let missed_key = self.iterate_attributes().zip(&terms).find(|(_, term)| term.is_none());
+            let missed_name = &missed_key.map_or(&self.hash_attributes[0], |(key, _)| key).name;
+            return Err(create_missed_element_error(&format!(
+                "{missed_name}; {name} is not a key attribute of the index"
+            )));
+        }
+        let (hash_terms, sort_terms) = terms.split_at(self.hash_attributes.len());
+        let hash_key = encode_equalities(&self.hash_attributes, hash_terms, MAX_HASH_KEY_BYTES)?;
+        let build_range = |sort_key: &[u8]| KeyRange::from_prefix(&build_key(index_id, &hash_key, sort_key));
+        let last_term = sort_terms.iter().enumerate().rev().find_map(|(index, term)| Some((index, term.as_ref()?)));
+        let Some((index, term)) = last_term else { return Ok(build_range(&[])) };
+        let prefix = encode_equalities(&self.sort_attributes[..index], sort_terms, MAX_SORT_KEY_BYTES)?;
+        let build_value_range = |value| {
+            let mut sort_key = prefix.clone();
+            let append = if term.operator == tag::BEGINS_WITH { append_escaped } else { append_terminated };
+            append(self.sort_attributes[index].validate_value(value, MAX_SORT_KEY_BYTES)?, &mut sort_key);
+            Ok::<_, ValidationError>(build_range(&sort_key))
+        };
+        let (all_keys, equal_keys) = (build_range(&prefix), build_value_range(term.value)?);
+        Ok(match term.operator {
+            tag::LESS => KeyRange { end: equal_keys.start, ..all_keys },
+            tag::LESS_OR_EQUAL => KeyRange { end: equal_keys.end, ..all_keys },
+            tag::GREATER => KeyRange { start: equal_keys.end, ..all_keys },
+            tag::GREATER_OR_EQUAL => KeyRange { start: equal_keys.start, ..all_keys },
+            tag::BETWEEN => KeyRange { end: build_value_range(term.upper_value)?.end, ..equal_keys },
+            _ => equal_keys,
+        })
+    }
+
+    /// Returns the keys of the table `table_id` whose entries can satisfy the valid `key_condition` of an index that has
+    /// the table's hash key.
+    pub fn build_local_item_range(&self, table_id: TableId, key_condition: &Condition) -> Option<KeyRange> {
+        let mut terms = key_condition.collect_conjuncts().into_iter().filter_map(|node| KeyTerm::from_node(node).ok());
+        let term = terms.find(|term| term.name == self.hash_attributes[0].name.as_bytes())?;
+        Some(KeyRange::from_prefix(&build_key(table_id, term.value.payload, &[])))
+    }
+
     /// Returns the key in the table `index_id` of the entry of `item`, whose own key is `item_key`. An item without
     /// valid values for all key attributes of the index has no entry.
     pub fn build_entry_key(&self, index_id: TableId, item_key: &[u8], item: &Item) -> Option<Key> {
@@ -60,15 +224,10 @@ impl IndexSchema {
 
     /// Returns the entry of `item`, whose table has the primary key `table_schema`.
     pub fn project_item(&self, table_schema: &KeySchema, item: &Item) -> Item {
-        let included_names = match &self.projection {
-            IndexProjection::All => return item.clone(),
-            IndexProjection::Include(names) => &names[..],
-            IndexProjection::KeysOnly => &[],
-        };
-        Item::from_attributes(item.iterate_attributes().filter(|&(name, _)| {
-            let keys = table_schema.iterate_attributes().chain(&self.hash_attributes).chain(&self.sort_attributes);
-            keys.map(|key| &key.name).chain(included_names).any(|projected_name| projected_name == name)
-        }))
+        if self.projection == IndexProjection::All {
+            return item.clone();
+        }
+        Item::from_attributes(item.iterate_attributes().filter(|(name, _)| self.is_projected(table_schema, name)))
     }
 }
 

@@ -32,7 +32,7 @@ impl KeyType {
         TYPE_NAMES[usize::from(self.get_tag())]
     }
 
-    fn get_tag(self) -> u8 {
+    pub(crate) fn get_tag(self) -> u8 {
         match self {
             Self::String => tag::STRING,
             Self::Number => tag::NUMBER,
@@ -147,13 +147,7 @@ impl KeySchema {
 
     /// Checks that the `filter` of a Query names no key attribute.
     pub fn validate_query_filter(&self, filter: &Condition) -> Result<()> {
-        match self.iterate_attributes().find(|key| filter.references_attribute(&key.name)) {
-            Some(key) => Err(ValidationError::new(format!(
-                "Filter Expression can only contain non-primary key attributes: Primary key attribute: {}",
-                key.name
-            ))),
-            None => Ok(()),
-        }
+        validate_query_filter(self.iterate_attributes(), filter)
     }
 
     /// Validates `key_condition` and returns the keys that satisfy it. They all have one hash key.
@@ -203,17 +197,30 @@ impl KeySchema {
     }
 }
 
+pub(crate) fn validate_query_filter<'a>(
+    mut keys: impl Iterator<Item = &'a KeyAttribute>,
+    filter: &Condition,
+) -> Result<()> {
+    match keys.find(|key| filter.references_attribute(&key.name)) {
+        Some(key) => Err(ValidationError::new(format!(
+            "Filter Expression can only contain non-primary key attributes: Primary key attribute: {}",
+            key.name
+        ))),
+        None => Ok(()),
+    }
+}
+
 /// One comparison of a key condition, with the attribute on the left.
-struct KeyTerm<'a> {
-    name: &'a [u8],
-    operator: u8,
-    value: Node<'a>,
+pub(crate) struct KeyTerm<'a> {
+    pub name: &'a [u8],
+    pub operator: u8,
+    pub value: Node<'a>,
     /// Only `BETWEEN` has one.
-    upper_value: Node<'a>,
+    pub upper_value: Node<'a>,
 }
 
 impl<'a> KeyTerm<'a> {
-    fn from_node(node: Node<'a>) -> Result<Self> {
+    pub fn from_node(node: Node<'a>) -> Result<Self> {
         let (operator, [path, value, upper_value]) = normalize_comparison(node);
         if !matches!(operator, tag::EQUAL | tag::LESS..=tag::BETWEEN | tag::BEGINS_WITH) {
             let operator = get_operator_name(operator);

@@ -48,6 +48,7 @@ pub(crate) enum RecordKind {
     FeedVersion = 25,
     FeedQueue = 26,
     FeedFloor = 27,
+    FeedArrival = 28,
 }
 
 impl RecordKind {

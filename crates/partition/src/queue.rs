@@ -92,6 +92,8 @@ pub(crate) struct Queues {
     pub(crate) deferred_writes: VecDeque<RequestId>,
     /// Waiters that a migration has throttled. A request id can be stale or repeated.
     pub(crate) throttled_writes: Vec<RequestId>,
+    /// Waiters for the progress of a feed. A request id can be stale.
+    pub(crate) feed_waiters: BTreeSet<RequestId>,
 }
 
 impl Queues {

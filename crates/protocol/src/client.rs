@@ -184,14 +184,16 @@ pub enum CatalogRequest {
     FindRefusal { call: CallIdentity },
     /// Answered by `ExpiryDelay`.
     GetExpiryDelay,
-    /// Creates a feed, and begins to end its parent. Answered by the feed's hidden `Table`, whose `Delete` deletes the
-    /// feed. So does that of its source table.
-    CreateFeed { definition: crate::FeedDefinition, created_unix_ms: u64, call: CallIdentity },
+    /// Creates a generation of a stream, and begins to end its parent. Answered by the feed's hidden `Table`, whose
+    /// `Delete` deletes the feed. So does that of its source table.
+    CreateStream { definition: crate::FeedDefinition, created_unix_ms: u64, call: CallIdentity },
     /// Begins to end a stream without a successor. Its records stay. Answered by `Done`.
     EndStream { feed_id: TableId, call: CallIdentity },
     /// Reports a round in which every group had `feed_version`, and whose highest sequence was `sequence`. Answered by
     /// `Done`.
     CompleteFeedBarriers { feed_version: u64, sequence: Timestamp },
+    /// Stores the progress of a backfill that has not ended. Without a range, it ends. Answered by `Done`.
+    SaveBackfill { feed_id: TableId, unfilled_ranges: Vec<KeyRange> },
 }
 
 impl CatalogRequest {
@@ -201,7 +203,7 @@ impl CatalogRequest {
             Self::Create { call, .. }
             | Self::Update { call, .. }
             | Self::Delete { call, .. }
-            | Self::CreateFeed { call, .. }
+            | Self::CreateStream { call, .. }
             | Self::EndStream { call, .. } => Some(call),
             Self::Describe { .. }
             | Self::List { .. }
@@ -210,6 +212,7 @@ impl CatalogRequest {
             | Self::RecordRefusal { .. }
             | Self::FindRefusal { .. }
             | Self::CompleteFeedBarriers { .. }
+            | Self::SaveBackfill { .. }
             | Self::GetExpiryDelay => None,
         }
     }
@@ -240,6 +243,8 @@ pub enum CatalogResponse {
     RefusedTries(crate::RefusedTries),
     /// The request has succeeded, and has no result.
     Done,
+    /// The table has no index with this name that the change applies to.
+    IndexNotFound(String),
 }
 
 /// An operation that a node executes for a client.

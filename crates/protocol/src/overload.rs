@@ -1,6 +1,7 @@
 //! The limits at which a node refuses a request.
 
 use crate::GroupId;
+use coppicedb_model::TableId;
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display, Formatter};
 
@@ -35,7 +36,7 @@ pub enum Limit {
     MigrationWait,
     /// The items that a group has yet to log for its prepared updates.
     PendingUpdates,
-    /// The changes that a group has yet to deliver to one index or stream of the table.
+    /// The changes that a group has yet to deliver to [one index or stream](Overload::feed_id) of the table.
     FeedBacklog,
 }
 
@@ -71,17 +72,19 @@ pub struct Overload {
     pub group_id: Option<GroupId>,
     /// The current and the highest allowed value, if one number decides.
     pub usage: Option<(u64, u64)>,
+    /// The feed whose backlog it is.
+    pub feed_id: Option<TableId>,
 }
 
 impl Overload {
     /// Describes a `value` that has reached `max_value`.
     pub fn new(limit: Limit, group_id: Option<GroupId>, value: u64, max_value: u64) -> Self {
-        Self { limit, group_id, usage: Some((value, max_value)) }
+        Self { limit, group_id, usage: Some((value, max_value)), feed_id: None }
     }
 
     /// Describes a backlog of a group's leader.
     pub fn from_backlog(limit: Limit, group_id: GroupId) -> Self {
-        Self { limit, group_id: Some(group_id), usage: None }
+        Self { limit, group_id: Some(group_id), usage: None, feed_id: None }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The settings of a table, which the catalog and the manifests of backups store.
 
-use crate::SplitLimits;
+use crate::{IndexRecord, SplitLimits};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
@@ -21,6 +21,8 @@ pub struct TableSettings {
     pub provisioned_throughput: Option<(u64, u64)>,
     /// Replaces the cluster's default limits.
     pub split_limits: Option<SplitLimits>,
+    /// The secondary indexes, in the order of their creation.
+    pub indexes: Vec<IndexRecord>,
 }
 
 /// The binary encoding of [`TableSettings`]. Up to version 8 it began with `is_deletion_protected`, whose two values are
@@ -60,7 +62,14 @@ impl<'de> Deserialize<'de> for TableSettings {
             StoredSettings::Version9(settings) => return Ok(settings),
         };
         let Version8Settings { time_to_live_attribute, tags, provisioned_throughput, split_limits } = settings;
-        Ok(Self { is_deletion_protected, time_to_live_attribute, tags, provisioned_throughput, split_limits })
+        Ok(Self {
+            is_deletion_protected,
+            time_to_live_attribute,
+            tags,
+            provisioned_throughput,
+            split_limits,
+            ..Self::default()
+        })
     }
 }
 
@@ -79,7 +88,28 @@ impl TableSettings {
             }
             TableChange::AddTags(tags) => self.tags.extend(tags),
             TableChange::RemoveTags(keys) => self.tags.retain(|key, _| !keys.contains(key)),
-            TableChange::SetProvisionedThroughput(throughput) => self.provisioned_throughput = throughput,
+            TableChange::SetProvisionedThroughput(throughput) => {
+                self.provisioned_throughput = throughput;
+                if throughput.is_none() {
+                    self.indexes.iter_mut().for_each(|index| index.provisioned_throughput = None);
+                }
+            }
+            TableChange::CreateIndex(index) if self.find_index(&index.name).is_some() => {
+                return Err(format!("Attempting to create an index which already exists: {}", index.name));
+            }
+            TableChange::CreateIndex(index) => {
+                self.indexes.push(IndexRecord { feed_id: IndexRecord::NO_FEED, ..index })
+            }
+            TableChange::DeleteIndex(name) => self.indexes.retain(|index| index.name != name),
+            TableChange::SetIndexThroughput(name, throughput) => {
+                let index = self.indexes.iter_mut().find(|index| index.name == name);
+                index.into_iter().for_each(|index| index.provisioned_throughput = Some(throughput));
+            }
+            TableChange::RebuildIndexes(name) => {
+                let indexes =
+                    self.indexes.iter_mut().filter(|index| name.as_ref().is_none_or(|name| index.name == *name));
+                indexes.for_each(|index| index.feed_id = IndexRecord::NO_FEED);
+            }
             TableChange::SetSplitLimits(limits) => self.split_limits = limits,
             TableChange::RequireProvisionedMode if self.provisioned_throughput.is_some() => {}
             TableChange::RequireProvisionedMode => {
@@ -108,6 +138,26 @@ pub enum TableChange {
     SetSplitLimits(Option<SplitLimits>),
     /// Fails the whole update unless `provisioned_throughput` is set.
     RequireProvisionedMode,
+    /// Adds an index, which is then backfilled.
+    CreateIndex(IndexRecord),
+    /// Removes the global index with this name.
+    DeleteIndex(String),
+    /// Sets the `provisioned_throughput` of the global index with this name.
+    SetIndexThroughput(String, (u64, u64)),
+    /// Discards the entries of the index with this name, or of all indexes, and backfills them.
+    RebuildIndexes(Option<String>),
+}
+
+impl TableChange {
+    /// Returns the index that the change needs, unless `settings` has it.
+    pub fn find_missing_index(&self, settings: &TableSettings) -> Option<&str> {
+        let (name, can_be_local) = match self {
+            Self::DeleteIndex(name) | Self::SetIndexThroughput(name, _) => (name, false),
+            Self::RebuildIndexes(Some(name)) => (name, true),
+            _ => return None,
+        };
+        settings.find_index(name).is_none_or(|index| index.is_local && !can_be_local).then_some(name)
+    }
 }
 
 #[cfg(test)]

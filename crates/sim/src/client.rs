@@ -99,7 +99,7 @@ impl Simulation {
             CatalogRequest::Create { call, .. }
             | CatalogRequest::Update { call, .. }
             | CatalogRequest::Delete { call, .. }
-            | CatalogRequest::CreateFeed { call, .. }
+            | CatalogRequest::CreateStream { call, .. }
             | CatalogRequest::EndStream { call, .. },
         ) = request
         {

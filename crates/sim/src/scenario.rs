@@ -62,6 +62,9 @@ async fn run_phases(simulation: &Simulation) -> Result<()> {
     simulation.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
     if let Some(backup) = backup {
         simulation.run_phase("restores", 3 * PHASE_TIMEOUT, backup.verify_restores()).await?;
+        if let Some(feed_check) = &feed_check {
+            simulation.run_phase("restored indexes", 3 * PHASE_TIMEOUT, feed_check.verify_restored_indexes()).await?;
+        }
     }
     if is_partitioned {
         simulation.cut_links();

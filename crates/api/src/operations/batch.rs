@@ -218,7 +218,10 @@ impl<B: Backend> Call<'_, B> {
             let table = self.resolve_written_table(&reference, Some(writes.len()..writes.len() + lookup_count)).await?;
             for request in &elements {
                 let (key, kind) = match (&request.put_request, &request.delete_request) {
-                    (Some(PutRequest { item }), None) => (table.build_item_key(item)?, WriteKind::Put(item.clone())),
+                    (Some(PutRequest { item }), None) => {
+                        table.validate_index_keys(item)?;
+                        (table.build_item_key(item)?, WriteKind::Put(item.clone()))
+                    }
                     (None, Some(DeleteRequest { key })) => (table.build_lookup_key(key)?, WriteKind::Delete),
                     _ => {
                         let message = "each write request must have exactly one of PutRequest and DeleteRequest";

@@ -16,8 +16,8 @@ use crate::table_cache::{Table, parse_table_name};
 use crate::{Backend, Server};
 use coppicedb_model::{Item, Key, TableId};
 use coppicedb_protocol::{
-    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, REQUEST_TIMEOUT, ReplayWindow,
-    TableRecord, UNIQUE_ID_NONCE,
+    CallIdentity, CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, FeedDefinition, REQUEST_TIMEOUT,
+    ReplayWindow, TableRecord, UNIQUE_ID_NONCE,
 };
 use smallvec::SmallVec;
 use std::{cell::OnceCell, rc::Rc, sync::Arc, time::SystemTime};
@@ -52,6 +52,8 @@ struct UsedTable {
     consumed_half_units: usize,
     /// The member that repeats `CapacityUnits` in the response of a transaction.
     transaction_member: Option<&'static str>,
+    /// The position of the index that was read, and its part of `consumed_half_units`.
+    index_usage: Option<(usize, usize)>,
 }
 
 pub(super) struct Call<'a, B> {
@@ -152,6 +154,7 @@ impl<'a, B: Backend> Call<'a, B> {
             arn,
             consumed_half_units: 0,
             transaction_member: None,
+            index_usage: None,
         });
         Ok(table)
     }
@@ -208,6 +211,27 @@ impl<'a, B: Backend> Call<'a, B> {
         }
     }
 
+    /// Records a read of the index whose entries are in `feed_id`.
+    pub fn record_index_usage(&mut self, feed_id: TableId, usage: Usage) {
+        for used in &mut self.used_tables {
+            if let Some(position) = used.table.indexes.iter().position(|index| index.feed_id == feed_id) {
+                used.consumed_half_units += usage.get_half_units();
+                used.index_usage = Some((position, usage.get_half_units()));
+            }
+        }
+    }
+
+    /// Adds the names of the index and its table to an error that a backlog has caused.
+    pub fn name_backlogged_index(&self, error: &mut ApiError) {
+        let Some(feed_id) = error.backlogged_feed_id else { return };
+        let map = self.server.backend.get_cluster_map();
+        if let Some(FeedDefinition { table_id, name, .. }) = map.feeds.get_feed(feed_id).map(|feed| &feed.definition)
+            && let Some(table) = map.tables.get(table_id)
+        {
+            error.message += &format!("; index={name:?} is too far behind table={:?}", table.name);
+        }
+    }
+
     /// Appends `ConsumedCapacity` for an operation on one table, if `mode` asks for it.
     pub fn write_capacity(&self, mode: Option<ReturnConsumedCapacity>, output: &mut Vec<u8>) {
         if let (Some(mode), [used]) = (mode.filter(|mode| *mode != ReturnConsumedCapacity::None), &*self.used_tables) {
@@ -236,6 +260,12 @@ impl UsedTable {
         }
         if mode == ReturnConsumedCapacity::Indexes {
             capacity["Table"] = capacity.clone();
+            if let Some((position, half_units)) = self.index_usage {
+                let (index, index_units) = (&self.table.indexes[position], half_units as f64 / 2.0);
+                let member = if index.is_local { "LocalSecondaryIndexes" } else { "GlobalSecondaryIndexes" };
+                capacity[member] = serde_json::json!({ &index.name: { "CapacityUnits": index_units } });
+                capacity["Table"]["CapacityUnits"] = (units - index_units).into();
+            }
         }
         capacity["TableName"] = self.arn.as_deref().unwrap_or(&self.table.name).into();
         capacity
@@ -246,6 +276,12 @@ impl Table {
     /// Returns the key of a `Key` parameter.
     pub(super) fn build_lookup_key(&self, key_attributes: &Item) -> ApiResult<Key> {
         self.key_schema.build_lookup_key(self.id, key_attributes).map_err(ApiError::from_schema_error)
+    }
+
+    /// Checks the index keys of an `Item` parameter. The owner of the item repeats that with its own map.
+    pub(super) fn validate_index_keys(&self, item: &Item) -> ApiResult {
+        let result = self.indexes.iter().try_for_each(|index| index.schema.validate_item(&index.name, item));
+        result.map_err(ApiError::from_schema_error)
     }
 
     /// Returns the key of an `Item` parameter.
@@ -288,6 +324,10 @@ fn extract_table(name: &str, response: ClientResponse) -> ApiResult<Arc<TableRec
         ClientResponse::Catalog(CatalogResponse::NotFound) => Err(create_not_found_error(name)),
         ClientResponse::Catalog(CatalogResponse::InUse) => {
             Err(ApiError::new(ErrorKind::ResourceInUse, format!("Table already exists or is being deleted: {name}")))
+        }
+        ClientResponse::Catalog(CatalogResponse::IndexNotFound(index_name)) => {
+            let message = format!("Requested resource not found: Index {index_name} for table {name}");
+            Err(ApiError::new(ErrorKind::ResourceNotFound, message))
         }
         ClientResponse::Catalog(CatalogResponse::Invalid(reason)) => Err(ApiError::from_invalid_input(reason)),
         _ => Err(ApiError::from_unexpected_response()),

@@ -8,8 +8,6 @@ use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use std::{borrow::Cow, fmt, marker::PhantomData, ops::Deref, ops::RangeInclusive};
 
-const INDEX_FEATURE: &str = "secondary indexes";
-
 /// Decodes the body of a request.
 pub(super) fn decode_input<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<T> {
     coppicedb_model::parse_json(body).map_err(|error| match error.get_unknown_field() {
@@ -23,8 +21,6 @@ pub(super) fn decode_input<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<
 
 pub(super) fn create_unsupported_error(parameter: &str) -> ApiError {
     let feature = match parameter {
-        "IndexName" | "GlobalSecondaryIndexes" | "GlobalSecondaryIndexUpdates" => INDEX_FEATURE,
-        "LocalSecondaryIndexes" | "Select=ALL_PROJECTED_ATTRIBUTES" => INDEX_FEATURE,
         "VectorIndexes" | "VectorIndexUpdates" => "vector indexes",
         "StreamSpecification" => "Streams",
         "SSESpecification" => "encryption at rest; encrypt the data volume",
@@ -89,7 +85,7 @@ pub(super) enum ReturnConsumedCapacity {
     None,
 }
 
-/// Only a table with a local secondary index has such metrics, so both values give the same response.
+/// An item collection has no size limit, so both values give a response without such metrics.
 #[derive(Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
 pub(super) enum ReturnItemCollectionMetrics {

@@ -2,13 +2,16 @@
 
 use super::call::Call;
 use super::decoding::{decode_input, require_range};
+use super::index_definitions::{describe_index, describe_key_schema, describe_throughput};
 use crate::Backend;
 use crate::authentication::get_signing_region;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::{format_table_arn, parse_table_name};
 use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
+use futures_util::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 const MAX_NAMES_PER_PAGE: i64 = 100;
 /// The names that one request to the catalog reads for a key that may use only some tables.
@@ -31,34 +34,41 @@ impl<B: Backend> Call<'_, B> {
     /// Returns a `TableDescription`.
     pub async fn build_description(&self, record: &TableRecord) -> Value {
         let TableRecord { id, name, key_schema, created_unix_ms, settings, .. } = record;
-        let statistics = self.server.backend.get_table_statistics(*id).await;
-        let definitions = key_schema.iterate_attributes().map(
+        let table_ids = [*id].into_iter().chain(settings.indexes.iter().map(|index| index.feed_id));
+        let mut all_statistics = join_all(table_ids.map(|id| self.server.backend.get_table_statistics(id))).await;
+        let statistics = all_statistics.remove(0);
+        let mut names = BTreeSet::new();
+        let definitions = record.iterate_key_attributes().filter(|attribute| names.insert(&attribute.name)).map(
             |attribute| json!({ "AttributeName": attribute.name, "AttributeType": attribute.key_type.get_type_name() }),
         );
-        let elements = key_schema.iterate_attributes().zip(["HASH", "RANGE"]);
-        let elements = elements.map(|(attribute, role)| json!({ "AttributeName": attribute.name, "KeyType": role }));
-        let (read_units, write_units) = settings.provisioned_throughput.unwrap_or_default();
         let billing_mode = if settings.provisioned_throughput.is_some() { "PROVISIONED" } else { "PAY_PER_REQUEST" };
-        json!({
+        let mut description = json!({
             "TableName": name,
             "TableArn": format_table_arn(get_signing_region(self.request).unwrap_or("us-east-1"), name),
             "TableId": format!("{:08x}-0000-4000-8000-{created_unix_ms:012x}", id.0),
             "TableStatus": if record.is_deleting { "DELETING" } else { "ACTIVE" },
             "CreationDateTime": *created_unix_ms as f64 / 1e3,
             "AttributeDefinitions": definitions.collect::<Value>(),
-            "KeySchema": elements.collect::<Value>(),
+            "KeySchema": describe_key_schema(std::slice::from_ref(&key_schema.hash_key), key_schema.sort_key.as_slice()),
             "ItemCount": statistics.item_count,
             "TableSizeBytes": statistics.size_bytes,
             "DeletionProtectionEnabled": settings.is_deletion_protected,
             "BillingModeSummary": { "BillingMode": billing_mode },
-            "ProvisionedThroughput": {
-                "ReadCapacityUnits": read_units, "WriteCapacityUnits": write_units, "NumberOfDecreasesToday": 0,
-            },
+            "ProvisionedThroughput": describe_throughput(settings.provisioned_throughput),
             // Terraform's provider waits for this member.
             "WarmThroughput": {
                 "ReadUnitsPerSecond": 12_000, "WriteUnitsPerSecond": 4_000, "Status": "ACTIVE",
             },
-        })
+        });
+        for (member, is_local) in [("GlobalSecondaryIndexes", false), ("LocalSecondaryIndexes", true)] {
+            let indexes = settings.indexes.iter().zip(&all_statistics).filter(|(index, _)| index.is_local == is_local);
+            let indexes: Vec<_> =
+                indexes.map(|(index, &statistics)| describe_index(index, &description, statistics)).collect();
+            if !indexes.is_empty() {
+                description[member] = indexes.into();
+            }
+        }
+        description
     }
 
     pub async fn describe_table(&self) -> ApiResult<Value> {

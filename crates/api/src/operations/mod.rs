@@ -10,6 +10,8 @@ mod description;
 mod earlier_tries;
 mod encoding;
 mod expression_memory;
+mod index_definitions;
+mod index_reads;
 mod legacy;
 mod page;
 mod read;
@@ -65,7 +67,8 @@ async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, o
             _ => Box::pin(execute_large_operation(&mut call, operation, output)).await,
         };
         output.push(b'}');
-        let Err(error) = result else { return Ok(()) };
+        let Err(mut error) = result else { return Ok(()) };
+        call.name_backlogged_index(&mut error);
         // A transaction's digest covers its keys, as the cached schema encodes them.
         let is_stale = matches!(
             error.kind,

@@ -5,11 +5,11 @@
 
 use super::call::{Call, Usage};
 use super::decoding::{
-    ReturnConsumedCapacity, Text, create_unsupported_error, decode_input, refuse_parameters, require_parameter,
-    require_range,
+    ReturnConsumedCapacity, Text, decode_input, refuse_parameters, require_parameter, require_range,
 };
 use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_item, write_member};
 use super::expression_memory::ExpressionMemory;
+use super::index_reads::{IndexPage, IndexRead};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
@@ -18,7 +18,7 @@ use coppicedb_model::{
     CHEAP_EVALUATION_BYTES, Condition, Direction, EvaluationBudget, ExpressionBinder, ExpressionNames,
     ExpressionValues, Item, KeyPosition, KeyRange, MAX_ITEM_BYTES, Projection, TableId, get_next_key,
 };
-use coppicedb_protocol::{ClientRequest, ClientResponse, Page, ScanRequest, TryNumber};
+use coppicedb_protocol::{ClientRequest, ClientResponse, IndexRecord, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
 use std::{cell::Cell, ops::RangeInclusive};
 use tokio::time::Instant;
@@ -47,6 +47,7 @@ enum Select {
 struct PageInput<'a> {
     #[serde(borrow)]
     table_name: Text<'a>,
+    index_name: Option<Text<'a>>,
     key_condition_expression: Option<Text<'a>>,
     scan_index_forward: Option<bool>,
     segment: Option<i64>,
@@ -68,15 +69,34 @@ struct Expressions {
     projection: Option<Projection>,
 }
 
+/// The keys that a page can have.
+pub(super) struct PageBounds {
+    pub range: KeyRange,
+    pub direction: Direction,
+    pub limit: usize,
+    is_query: bool,
+}
+
 impl PageInput<'_> {
+    /// Returns `None` for a read of the table itself.
+    fn plan_index_read<'a>(&self, table: &'a Table, expressions: &Expressions) -> ApiResult<Option<IndexRead<'a>>> {
+        let Some(index_name) = &self.index_name else { return Ok(None) };
+        let projected_names =
+            expressions.projection.as_ref().map(Projection::collect_attribute_names).unwrap_or_default();
+        let filtered_names = expressions.filter.as_ref().map(Condition::collect_attribute_names).unwrap_or_default();
+        let selects_all = self.select == Some(Select::AllAttributes);
+        IndexRead::new(table, index_name, selects_all, projected_names, filtered_names).map(Some)
+    }
+
     /// Also validates `Limit` and `Select`.
     fn bind_expressions(&self, memory: &mut ExpressionMemory<'_>) -> ApiResult<Expressions> {
         require_range("Limit", self.limit.unwrap_or(MAX_LIMIT), 1..=MAX_LIMIT)?;
         match (self.select, self.projection_expression.is_some()) {
-            (Some(Select::AllProjectedAttributes), _) => {
-                return Err(create_unsupported_error("Select=ALL_PROJECTED_ATTRIBUTES"));
+            (Some(Select::AllProjectedAttributes), _) if self.index_name.is_none() => {
+                return Err(ApiError::from_invalid_input("Select=ALL_PROJECTED_ATTRIBUTES requires an IndexName"));
             }
-            (Some(Select::SpecificAttributes), false) | (Some(Select::AllAttributes | Select::Count), true) => {
+            (Some(Select::SpecificAttributes), false)
+            | (Some(Select::AllAttributes | Select::AllProjectedAttributes | Select::Count), true) => {
                 let message = "Select must be SPECIFIC_ATTRIBUTES exactly if there is a ProjectionExpression";
                 return Err(ApiError::from_invalid_input(message));
             }
@@ -110,10 +130,23 @@ impl PageInput<'_> {
         Ok(get_first_hash(segment) as u64..=(get_first_hash(segment + 1) - 1) as u64)
     }
 
+    fn get_direction(&self) -> Direction {
+        if self.scan_index_forward == Some(false) { Direction::Backward } else { Direction::Forward }
+    }
+
     /// Removes the keys up to `ExclusiveStartKey` from `range`, which must contain that key.
-    fn skip_to_start_key(&self, table: &Table, range: KeyRange, direction: Direction) -> ApiResult<KeyRange> {
+    fn skip_to_start_key(
+        &self,
+        table: &Table,
+        index_read: Option<&IndexRead<'_>>,
+        range: KeyRange,
+    ) -> ApiResult<KeyRange> {
         let Some(key_attributes) = &self.exclusive_start_key else { return Ok(range) };
-        let start_key = table.build_lookup_key(key_attributes).map_err(|error| {
+        let start_key = match index_read {
+            Some(read) => read.build_lookup_key(key_attributes),
+            None => table.build_lookup_key(key_attributes),
+        };
+        let start_key = start_key.map_err(|error| {
             ApiError::new(error.kind, format!("The provided starting key is invalid: {}", error.message))
         })?;
         if !range.contains(&start_key) {
@@ -123,7 +156,7 @@ impl PageInput<'_> {
             );
             return Err(ApiError::new(ErrorKind::Validation, message));
         }
-        Ok(range.intersect(&match direction {
+        Ok(range.intersect(&match self.get_direction() {
             Direction::Forward => KeyRange { start: get_next_key(&start_key), ..KeyRange::ALL },
             Direction::Backward => KeyRange { end: start_key, ..KeyRange::ALL },
         }))
@@ -192,6 +225,7 @@ fn write_items(
     page: &mut Page,
     is_match: impl Fn(&Item) -> bool,
     expressions: &Expressions,
+    write_match: impl Fn(&mut Vec<u8>, &Item),
     output: &mut Vec<u8>,
 ) -> usize {
     if expressions.projection.is_none() && expressions.filter.is_none() {
@@ -206,7 +240,7 @@ fn write_items(
             break;
         }
         if is_match(item) {
-            write_item(begin_element(output), item, expressions.projection.as_ref());
+            write_match(begin_element(output), item);
             match_count += 1;
         }
     }
@@ -222,13 +256,21 @@ impl<B: Backend> Call<'_, B> {
         let expressions = input.bind_expressions(&mut memory)?;
         let key_condition = require_parameter("KeyConditionExpression", expressions.key_condition.as_ref())?;
         let table = self.resolve_table(&input.table_name).await?;
-        if let Some(filter) = &expressions.filter {
-            table.key_schema.validate_query_filter(filter).map_err(ApiError::from_schema_error)?;
-        }
-        let range = table.key_schema.build_key_range(table.id, key_condition).map_err(ApiError::from_schema_error)?;
-        let direction = if input.scan_index_forward == Some(false) { Direction::Backward } else { Direction::Forward };
-        let range = input.skip_to_start_key(&table, range, direction)?;
-        self.write_page(&input, &expressions, &table, range, direction, output).await
+        let index_read = input.plan_index_read(&table, &expressions)?;
+        let range = match index_read.as_ref().map(|read| read.index) {
+            Some(IndexRecord { schema, feed_id, .. }) => {
+                let filter_result =
+                    expressions.filter.iter().try_for_each(|filter| schema.validate_query_filter(filter));
+                filter_result.and_then(|()| schema.build_key_range(*feed_id, key_condition))
+            }
+            None => {
+                let filter_result =
+                    expressions.filter.iter().try_for_each(|filter| table.key_schema.validate_query_filter(filter));
+                filter_result.and_then(|()| table.key_schema.build_key_range(table.id, key_condition))
+            }
+        };
+        self.write_page(&input, &expressions, &table, index_read, range.map_err(ApiError::from_schema_error)?, output)
+            .await
     }
 
     pub async fn scan_items(&mut self, output: &mut Vec<u8>) -> ApiResult {
@@ -241,18 +283,14 @@ impl<B: Backend> Call<'_, B> {
         let expressions = input.bind_expressions(&mut memory)?;
         let hashes = input.get_segment_hashes()?;
         let table = self.resolve_table(&input.table_name).await?;
-        let range = input.skip_to_start_key(&table, build_hash_range(table.id, &hashes), Direction::Forward)?;
-        self.write_page(&input, &expressions, &table, range, Direction::Forward, output).await
+        let index_read = input.plan_index_read(&table, &expressions)?;
+        let range = build_hash_range(index_read.as_ref().map_or(table.id, |read| read.index.feed_id), &hashes);
+        self.write_page(&input, &expressions, &table, index_read, range, output).await
     }
 
     /// Reads a page within the node's capacity for multi-item reads.
-    async fn read_admitted_page(
-        &self,
-        range: KeyRange,
-        direction: Direction,
-        limit: usize,
-        is_query: bool,
-    ) -> ApiResult<Page> {
+    pub async fn read_admitted_page(&self, bounds: &PageBounds) -> ApiResult<Page> {
+        let PageBounds { ref range, direction, limit, is_query } = *bounds;
         let try_number = self.request.get_try_number();
         let create_request = if is_query { ClientRequest::Query } else { ClientRequest::Scan };
         let read_up_to = |item_count: usize, max_size_bytes| {
@@ -283,12 +321,24 @@ impl<B: Backend> Call<'_, B> {
         input: &PageInput<'_>,
         expressions: &Expressions,
         table: &Table,
+        index_read: Option<IndexRead<'_>>,
         range: KeyRange,
-        direction: Direction,
         output: &mut Vec<u8>,
     ) -> ApiResult {
-        let limit = input.limit.unwrap_or(MAX_LIMIT) as usize;
-        let mut page = self.read_admitted_page(range, direction, limit, expressions.key_condition.is_some()).await?;
+        let (key_condition, is_consistent) = (expressions.key_condition.as_ref(), input.consistent_read == Some(true));
+        let bounds = PageBounds {
+            range: input.skip_to_start_key(table, index_read.as_ref(), range)?,
+            direction: input.get_direction(),
+            limit: input.limit.unwrap_or(MAX_LIMIT) as usize,
+            is_query: key_condition.is_some(),
+        };
+        let IndexPage { mut page, last_entry, entry_bytes } = match &index_read {
+            Some(read) => Box::pin(self.read_index_page(read, bounds, key_condition, is_consistent)).await?,
+            None if self.is_snapshot_requested()? => {
+                return Err(ApiError::from_invalid_input("X-Coppice-Snapshot requires an IndexName"));
+            }
+            None => IndexPage { page: self.read_admitted_page(&bounds).await?, last_entry: None, entry_bytes: 0 },
+        };
         let cost_bytes = limit_evaluation_cost(&mut page, expressions)?;
         let memory_bytes = measure_page(&page) + page.items.len() * ITEM_OVERHEAD_BYTES;
         self.server.admit_response(memory_bytes).await?;
@@ -300,15 +350,29 @@ impl<B: Backend> Call<'_, B> {
         let match_count = if input.select == Some(Select::Count) {
             page.items.iter().filter(|item| is_match(item)).count()
         } else {
-            write_items(&mut page, is_match, expressions, output)
+            // An item that was fetched only for the filter is returned as its entry.
+            let is_reduced = expressions.projection.is_none() && input.select != Some(Select::AllAttributes);
+            let reduced_read = index_read.as_ref().filter(|read| read.fetches_items() && is_reduced);
+            let write_match = |output: &mut Vec<u8>, item: &Item| match reduced_read {
+                Some(read) => read.index.schema.project_item(&table.key_schema, item).write_json(output),
+                None => write_item(output, item, expressions.projection.as_ref()),
+            };
+            write_items(&mut page, is_match, expressions, write_match, output)
         };
         write_member(output, "Count", &match_count);
         write_member(output, "ScannedCount", &page.items.len());
-        if let Some(last_item) = page.items.last().filter(|_| page.is_limit_reached) {
-            table.key_schema.extract_key(last_item).write_json(begin_member(output, "LastEvaluatedKey"));
+        if let Some(last_item) = page.items.last().or(last_entry.as_ref()).filter(|_| page.is_limit_reached) {
+            let key = index_read
+                .as_ref()
+                .map_or_else(|| table.key_schema.extract_key(last_item), |read| read.extract_key(last_item));
+            key.write_json(begin_member(output, "LastEvaluatedKey"));
         }
-        let size_bytes = measure_page(&page);
-        self.record_usage(table.id, Usage::Read { size_bytes, is_consistent: input.consistent_read == Some(true) });
+        if let Some(read) = &index_read {
+            self.record_index_usage(read.index.feed_id, Usage::Read { size_bytes: entry_bytes, is_consistent });
+        }
+        if index_read.is_none_or(|read| read.fetches_items()) {
+            self.record_usage(table.id, Usage::Read { size_bytes: measure_page(&page), is_consistent });
+        }
         self.write_capacity(input.return_consumed_capacity, output);
         Ok(())
     }

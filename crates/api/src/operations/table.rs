@@ -2,33 +2,39 @@
 
 use super::call::Call;
 use super::decoding::{BoundedList, decode_input, refuse_parameters, require_length, require_parameter, require_range};
+use super::index_definitions::{IndexInput, IndexUpdate, build_index_changes};
 use super::table_settings::{TagList, collect_tags};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use crate::table_cache::parse_table_name;
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
-use coppicedb_protocol::{CatalogRequest, TableChange, TableSettings};
+use coppicedb_protocol::{
+    CatalogRequest, IndexRecord, MAX_GLOBAL_INDEX_COUNT, MAX_LOCAL_INDEX_COUNT, TableChange, TableSettings,
+};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
-use std::time::SystemTime;
+use std::{collections::BTreeSet, time::SystemTime};
 
 pub(super) const MAX_KEY_NAME_LENGTH: usize = 255;
+/// The keys of a table and of the most indexes have fewer attributes.
+const MAX_DEFINITION_COUNT: usize = 200;
 
 /// The parameters of CreateTable and UpdateTable. Each refuses those of the other.
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
 struct TableInput {
     table_name: String,
-    attribute_definitions: Option<BoundedList<AttributeDefinition, 2>>,
+    attribute_definitions: Option<BoundedList<AttributeDefinition, MAX_DEFINITION_COUNT>>,
     key_schema: Option<BoundedList<KeySchemaElement, 2>>,
     billing_mode: Option<BillingMode>,
     provisioned_throughput: Option<ProvisionedThroughput>,
     deletion_protection_enabled: Option<bool>,
     tags: Option<TagList>,
+    global_secondary_indexes: Option<BoundedList<IndexInput, MAX_GLOBAL_INDEX_COUNT>>,
+    local_secondary_indexes: Option<BoundedList<IndexInput, MAX_LOCAL_INDEX_COUNT>>,
+    global_secondary_index_updates: Option<BoundedList<IndexUpdate, { 2 * MAX_GLOBAL_INDEX_COUNT }>>,
     // Tools send the following with values that select no feature.
-    global_secondary_indexes: Option<Vec<IgnoredAny>>,
-    local_secondary_indexes: Option<Vec<IgnoredAny>>,
     stream_specification: Option<StreamSpecification>,
     #[serde(rename = "SSESpecification")]
     encryption_specification: Option<EncryptionSpecification>,
@@ -44,7 +50,7 @@ struct TableNameInput {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
-struct AttributeDefinition {
+pub(super) struct AttributeDefinition {
     attribute_name: String,
     attribute_type: AttributeType,
 }
@@ -58,14 +64,14 @@ enum AttributeType {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
-struct KeySchemaElement {
+pub(super) struct KeySchemaElement {
     attribute_name: String,
-    key_type: KeyRole,
+    pub key_type: KeyRole,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "SCREAMING_SNAKE_CASE")]
-enum KeyRole {
+pub(super) enum KeyRole {
     Hash,
     Range,
 }
@@ -79,9 +85,22 @@ enum BillingMode {
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
-struct ProvisionedThroughput {
+pub(super) struct ProvisionedThroughput {
     read_capacity_units: i64,
     write_capacity_units: i64,
+}
+
+impl ProvisionedThroughput {
+    pub fn is_zero(self) -> bool {
+        (self.read_capacity_units, self.write_capacity_units) == (0, 0)
+    }
+
+    /// Returns the read and the write units.
+    pub fn into_units(self) -> ApiResult<(u64, u64)> {
+        let read_units = require_range("ReadCapacityUnits", self.read_capacity_units, 1..=i64::MAX)?;
+        let write_units = require_range("WriteCapacityUnits", self.write_capacity_units, 1..=i64::MAX)?;
+        Ok((read_units as u64, write_units as u64))
+    }
 }
 
 /// Its other members have no meaning while streams are disabled.
@@ -110,10 +129,7 @@ impl EncryptionSpecification {
 impl TableInput {
     fn decode(body: &[u8]) -> ApiResult<Self> {
         let input: Self = decode_input(body)?;
-        let has_elements = |list: &Option<Vec<_>>| list.as_ref().is_some_and(|list| !list.is_empty());
         refuse_parameters([
-            ("GlobalSecondaryIndexes", has_elements(&input.global_secondary_indexes)),
-            ("LocalSecondaryIndexes", has_elements(&input.local_secondary_indexes)),
             ("StreamSpecification", input.stream_specification.as_ref().is_some_and(|stream| stream.stream_enabled)),
             (
                 "SSESpecification",
@@ -133,20 +149,25 @@ impl TableInput {
         let throughput = self.provisioned_throughput.ok_or_else(|| {
             ApiError::from_invalid_input("ProvisionedThroughput is required unless BillingMode is PAY_PER_REQUEST")
         })?;
-        let read_units = require_range("ReadCapacityUnits", throughput.read_capacity_units, 1..=i64::MAX)?;
-        let write_units = require_range("WriteCapacityUnits", throughput.write_capacity_units, 1..=i64::MAX)?;
-        Ok(Some((read_units as u64, write_units as u64)))
+        throughput.into_units().map(Some)
+    }
+
+    fn take_indexes(&mut self, definitions: &[AttributeDefinition]) -> ApiResult<Vec<IndexRecord>> {
+        let local_indexes = collect_elements("LocalSecondaryIndexes", self.local_secondary_indexes.take())?;
+        let global_indexes = collect_elements("GlobalSecondaryIndexes", self.global_secondary_indexes.take())?;
+        let local_records = local_indexes.into_iter().map(|index| index.into_record(true, definitions));
+        local_records.chain(global_indexes.into_iter().map(|index| index.into_record(false, definitions))).collect()
     }
 }
 
-fn build_key_schema(elements: &[KeySchemaElement], definitions: &[AttributeDefinition]) -> ApiResult<KeySchema> {
-    let build_attribute = |element: &KeySchemaElement, expected_role| {
-        let name = &element.attribute_name;
+fn collect_elements<T, const MAX: usize>(parameter: &str, list: Option<BoundedList<T, MAX>>) -> ApiResult<Vec<T>> {
+    list.map_or(Ok(Vec::new()), |list| list.into_elements(parameter, 0))
+}
+
+impl KeySchemaElement {
+    pub fn build_attribute(&self, definitions: &[AttributeDefinition]) -> ApiResult<KeyAttribute> {
+        let name = &self.attribute_name;
         require_length("AttributeName", name, 1..=MAX_KEY_NAME_LENGTH)?;
-        if element.key_type != expected_role {
-            let message = "KeySchema must have one HASH key, optionally followed by one RANGE key";
-            return Err(ApiError::from_invalid_input(message));
-        }
         let definition = definitions.iter().find(|definition| definition.attribute_name == *name).ok_or_else(|| {
             ApiError::from_invalid_input(format!("key attribute {name:?} is missing from AttributeDefinitions"))
         })?;
@@ -156,16 +177,36 @@ fn build_key_schema(elements: &[KeySchemaElement], definitions: &[AttributeDefin
             AttributeType::B => KeyType::Binary,
         };
         Ok(KeyAttribute { name: name.clone(), key_type })
+    }
+}
+
+/// Checks that `definitions` has each key attribute once, and no other attribute.
+fn check_definition_count(
+    definitions: &[AttributeDefinition],
+    key_schema: &KeySchema,
+    indexes: &[IndexRecord],
+) -> ApiResult {
+    let keys =
+        key_schema.iterate_attributes().chain(indexes.iter().flat_map(|index| index.schema.iterate_attributes()));
+    if definitions.len() == keys.map(|key| &key.name).collect::<BTreeSet<_>>().len() {
+        return Ok(());
+    }
+    let message = "AttributeDefinitions must define exactly the attributes in KeySchema and in the keys of the indexes";
+    Err(ApiError::from_invalid_input(message))
+}
+
+fn build_key_schema(elements: &[KeySchemaElement], definitions: &[AttributeDefinition]) -> ApiResult<KeySchema> {
+    let build_attribute = |element: &KeySchemaElement, expected_role| {
+        if element.key_type != expected_role {
+            let message = "KeySchema must have one HASH key, optionally followed by one RANGE key";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        element.build_attribute(definitions)
     };
     let hash_key = build_attribute(&elements[0], KeyRole::Hash)?;
     let sort_key = elements.get(1).map(|element| build_attribute(element, KeyRole::Range)).transpose()?;
     if sort_key.as_ref().is_some_and(|sort_key| sort_key.name == hash_key.name) {
         return Err(ApiError::from_invalid_input(format!("KeySchema repeats the attribute {:?}", hash_key.name)));
-    }
-    if definitions.len() != elements.len() {
-        return Err(ApiError::from_invalid_input(
-            "AttributeDefinitions must define exactly the attributes in KeySchema",
-        ));
     }
     Ok(KeySchema { hash_key, sort_key })
 }
@@ -178,19 +219,24 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub async fn create_table(&self) -> ApiResult<Value> {
-        let input = TableInput::decode(self.request.body)?;
-        let name = parse_table_name("TableName", &input.table_name)?;
+        let mut input = TableInput::decode(self.request.body)?;
+        refuse_parameters([("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates.is_some())])?;
+        let name = &parse_table_name("TableName", &input.table_name)?.to_owned();
+        let elements = require_parameter("KeySchema", input.key_schema.take())?.into_elements("KeySchema", 1)?;
+        let definitions = require_parameter("AttributeDefinitions", input.attribute_definitions.take())?;
+        let definitions = definitions.into_elements("AttributeDefinitions", 1)?;
+        let (key_schema, indexes) = (build_key_schema(&elements, &definitions)?, input.take_indexes(&definitions)?);
+        check_definition_count(&definitions, &key_schema, &indexes)?;
         let settings = TableSettings {
+            indexes,
             provisioned_throughput: input.get_throughput()?,
             is_deletion_protected: input.deletion_protection_enabled == Some(true),
             tags: input.tags.map(collect_tags).transpose()?.unwrap_or_default(),
             ..TableSettings::default()
         };
-        let elements = require_parameter("KeySchema", input.key_schema)?.into_elements("KeySchema", 1)?;
-        let definitions = require_parameter("AttributeDefinitions", input.attribute_definitions)?;
         let request = CatalogRequest::Create {
             name: name.into(),
-            key_schema: build_key_schema(&elements, &definitions.into_elements("AttributeDefinitions", 1)?)?,
+            key_schema,
             settings,
             created_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             call: self.compute_identity(),
@@ -204,7 +250,8 @@ impl<B: Backend> Call<'_, B> {
         refuse_parameters([
             ("KeySchema", input.key_schema.is_some()),
             ("Tags", input.tags.is_some()),
-            ("AttributeDefinitions", input.attribute_definitions.is_some()),
+            ("GlobalSecondaryIndexes", input.global_secondary_indexes.is_some()),
+            ("LocalSecondaryIndexes", input.local_secondary_indexes.is_some()),
         ])?;
         let mut changes = Vec::from_iter(input.deletion_protection_enabled.map(TableChange::SetDeletionProtection));
         if input.billing_mode.is_none() && input.provisioned_throughput.is_some() {
@@ -213,8 +260,11 @@ impl<B: Backend> Call<'_, B> {
         if input.billing_mode.is_some() || input.provisioned_throughput.is_some() {
             changes.push(TableChange::SetProvisionedThroughput(input.get_throughput()?));
         }
+        let definitions = collect_elements("AttributeDefinitions", input.attribute_definitions)?;
+        let updates = collect_elements("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates)?;
+        changes.extend(build_index_changes(updates, &definitions)?);
         if changes.is_empty() {
-            let message = "UpdateTable needs BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
+            let message = "UpdateTable needs GlobalSecondaryIndexUpdates, BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
         let call = self.compute_identity();

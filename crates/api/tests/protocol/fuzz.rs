@@ -137,7 +137,7 @@ fn test_deep_nesting_and_long_lists_are_refused() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         let nested_value = format!(r#"{{"Item":{{"a":{}"#, r#"{"L":["#.repeat(1_000_000));
-        let nested_parameter = format!(r#"{{"GlobalSecondaryIndexes":{}"#, "[".repeat(1_000_000));
+        let nested_parameter = format!(r#"{{"SSESpecification":{{"SSEType":{}"#, "[".repeat(1_000_000));
         let long_list = format!(r#"{{"TransactItems":[{}{{}}]}}"#, "{},".repeat(4_999_999));
         for (operation, body, expected_name, expected_text) in [
             ("PutItem", nested_value, "ValidationException", "Nesting Levels"),

@@ -91,7 +91,7 @@ fn test_invalid_and_unsupported_parameters_apply_nothing() {
             ("UpdateItem", json!({ "Key": key, "UpdateExpression": "REMOVE pk" }), "part of the key"),
             ("UpdateItem", json!({ "Key": key, "UpdateExpression": "SET a = b" }), ""),
             ("GetItem", json!({ "Key": { "pk": { "N": "1" } } }), "does not match the schema"),
-            ("Query", json!({ "IndexName": "by_owner" }), "secondary indexes"),
+            ("Scan", json!({ "IndexName": "by_owner" }), "does not have the specified index"),
         ] {
             fixture.call_table(operation, input).await.assert_error("ValidationException", expected_text);
         }

@@ -110,7 +110,7 @@ fn test_invalid_page_parameters_are_refused() {
             ("Scan", foreign_start, "starting key is outside"),
             ("Scan", json!({ "Select": "SPECIFIC_ATTRIBUTES" }), "ProjectionExpression"),
             ("Scan", json!({ "Select": "COUNT", "ProjectionExpression": "pk" }), "ProjectionExpression"),
-            ("Scan", json!({ "Select": "ALL_PROJECTED_ATTRIBUTES" }), "secondary indexes"),
+            ("Scan", json!({ "Select": "ALL_PROJECTED_ATTRIBUTES" }), "requires an IndexName"),
         ] {
             fixture.call_table(operation, input).await.assert_error("ValidationException", expected_text);
         }

@@ -77,7 +77,7 @@ fn test_invalid_table_definitions_are_refused() {
             (json!({ "KeySchema": [build_element("pk", "HASH"), build_element("pk", "RANGE")] }), "repeats"),
             (json!({ "KeySchema": [build_element("pk", "HASH"), build_element("id", "RANGE")] }), "\"id\" is missing"),
             (json!({ "BillingMode": "PROVISIONED" }), "ProvisionedThroughput is required"),
-            (json!({ "GlobalSecondaryIndexes": [{ "IndexName": "by_owner" }] }), "secondary indexes"),
+            (json!({ "GlobalSecondaryIndexes": [{ "IndexName": "by_owner" }] }), "KeySchema"),
             (json!({ "StreamSpecification": { "StreamEnabled": true } }), "Streams"),
             (json!({ "SSESpecification": { "SSEType": "KMS" } }), "encryption at rest"),
             (json!({ "Tags": [{ "Key": "", "Value": "" }] }), "a tag key=0"),

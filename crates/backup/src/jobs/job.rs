@@ -12,6 +12,7 @@ use crate::cluster::task::run_tasks;
 use crate::format::manifest::Manifest;
 use crate::jobs::cleanup::{finish_first_deletion, schedule_cleanup};
 use crate::jobs::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::jobs::indexes::wait_for_indexes;
 use crate::jobs::lease::RENEWAL_INTERVAL;
 use crate::jobs::loading::{
     NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables,
@@ -280,6 +281,7 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         }
         _ => Ok(()),
     };
+    wait_for_indexes(host, job_id).await?;
     publish_tables(host, job_id).await?;
     token_result.map_err(|error| BackupError::Permanent(error.to_string()))
 }

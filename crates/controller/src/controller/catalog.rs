@@ -12,7 +12,7 @@ use crate::topology::list_named_nodes;
 use crate::versioned_map::{Record, RecordKey};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
-    BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, DISABLING_DELAY, GroupError, GroupId,
+    BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, DISABLING_DELAY, GroupError, GroupId, IndexRecord,
     JOB_TABLE_NAME, LEDGER_TABLE_NAME, LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME,
     RequestId, TableChange, TableKind, TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
 };
@@ -41,7 +41,7 @@ impl Controller {
 
     /// Takes the healthy groups in turn. `None` means that no group is active yet. Every gateway may load a root at
     /// once, so roots avoid the nodes of the controller and of the ledger's and the latest tables' roots.
-    fn choose_root_group(&self) -> Option<GroupId> {
+    pub(super) fn choose_root_group(&self) -> Option<GroupId> {
         let map = self.state.get_map();
         let is_healthy = |group_id: &GroupId| self.observations.groups.get(group_id).is_some_and(|g| g.is_healthy);
         let mut group_ids: Vec<GroupId> = map.iterate_active_data_groups().map(|group| group.id).collect();
@@ -118,12 +118,13 @@ impl Controller {
                     TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings };
                 self.create_table(context, table)
             }
-            CatalogRequest::CreateFeed { definition, created_unix_ms, .. } => {
-                let Some(root_group_id) = self.choose_root_group() else {
-                    return context.reply_now(request_id, Err(GroupError::NotReady));
-                };
-                let result = self.create_feed(context, definition, root_group_id, created_unix_ms);
+            CatalogRequest::CreateStream { definition, created_unix_ms, .. } => {
+                let result = self.create_stream(context, definition, created_unix_ms);
                 result.map_or_else(|refusal| refusal, CatalogResponse::Table)
+            }
+            CatalogRequest::SaveBackfill { feed_id, unfilled_ranges } => {
+                self.save_backfill(context, feed_id, unfilled_ranges);
+                CatalogResponse::Done
             }
             CatalogRequest::EndStream { feed_id, .. } => self.end_stream(context, feed_id),
             CatalogRequest::CompleteFeedBarriers { feed_version, sequence } => {
@@ -186,12 +187,13 @@ impl Controller {
         }
     }
 
-    pub(super) fn write_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> Arc<TableRecord> {
+    fn write_table(&mut self, context: &mut LeaderContext<'_>, mut table: TableRecord) -> Arc<TableRecord> {
         self.has_changed |= self.state.has_pending_changes();
-        if table.is_deleting {
-            self.delete_feeds(table.id);
-        }
         self.publish_refusal_date(context.store, &table);
+        let previous = self.state.get_map().tables.get(&table.id).cloned();
+        // A new table takes its id before its feeds do.
+        self.state.put_table(table.clone());
+        self.update_table_feeds(previous.as_deref(), &mut table);
         let table = self.state.put_table(table);
         self.state.write_version(context);
         table
@@ -204,8 +206,8 @@ impl Controller {
             - [BACKUP_TABLE_NAME, JOB_TABLE_NAME].iter().filter(|name| table_ids.contains_key(**name)).count()
     }
 
-    pub(super) fn check_table_count(&self) -> Result<(), CatalogResponse> {
-        if self.count_limited_tables() < MAX_TABLE_COUNT {
+    pub(super) fn check_table_count(&self, new_table_count: usize) -> Result<(), CatalogResponse> {
+        if new_table_count == 0 || self.count_limited_tables() + new_table_count <= MAX_TABLE_COUNT {
             return Ok(());
         }
         Err(CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables")))
@@ -222,11 +224,16 @@ impl Controller {
         }
     }
 
-    fn create_table(&mut self, context: &mut LeaderContext<'_>, table: TableRecord) -> CatalogResponse {
+    fn create_table(&mut self, context: &mut LeaderContext<'_>, mut table: TableRecord) -> CatalogResponse {
+        // A restored table has the feed ids of its original.
+        table.settings.indexes.iter_mut().for_each(|index| index.feed_id = IndexRecord::NO_FEED);
+        if let Err(message) = table.validate_indexes() {
+            return CatalogResponse::Invalid(message);
+        }
         if self.find_table(&table.name).is_some() || self.find_reserved_table(&table.name).is_some() {
             return CatalogResponse::InUse;
         }
-        match self.check_table_count() {
+        match self.check_table_count(1 + table.settings.indexes.len()) {
             Err(refusal) if !table.get_kind().is_backup_state() => refusal,
             _ => self.write_table_if_it_fits(context, table),
         }
@@ -258,12 +265,21 @@ impl Controller {
         if table.is_deleting {
             return CatalogResponse::InUse;
         }
+        if let Some(name) = changes.iter().find_map(|change| change.find_missing_index(&table.settings)) {
+            return CatalogResponse::IndexNotFound(name.into());
+        }
         if changes.iter().any(|change| matches!(change, TableChange::SetTimeToLive { is_enabled: false, .. })) {
             self.expiry_disabled_at = context.now;
         }
         let mut table = (*table).clone();
-        if let Err(message) = changes.into_iter().try_for_each(|change| table.settings.apply_change(change)) {
+        let result = changes.into_iter().try_for_each(|change| table.settings.apply_change(change));
+        if let Err(message) = result.and_then(|()| table.validate_indexes()) {
             return CatalogResponse::Invalid(message);
+        }
+        let new_feed_count =
+            table.settings.indexes.iter().filter(|index| index.feed_id == IndexRecord::NO_FEED).count();
+        if let Err(refusal) = self.check_table_count(new_feed_count) {
+            return refusal;
         }
         match table.settings.tags.len() {
             0..=MAX_TAG_COUNT => self.write_table_if_it_fits(context, table),

@@ -2,9 +2,15 @@
 
 use super::backend::NodeBackend;
 use coppicedb_api::Backend;
-use coppicedb_feed::FeedHost;
+use coppicedb_feed::{FeedClient, FeedHost};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
 use std::{sync::Arc, time::Duration};
+
+impl FeedClient for NodeBackend {
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
+        self.execute(request)
+    }
+}
 
 impl FeedHost for NodeBackend {
     fn get_node_id(&self) -> NodeId {
@@ -13,10 +19,6 @@ impl FeedHost for NodeBackend {
 
     fn get_map(&self) -> Arc<ClusterMap> {
         self.get_cluster_map()
-    }
-
-    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
-        self.execute(request)
     }
 
     fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> {

@@ -48,6 +48,15 @@ impl Condition {
         is_referenced
     }
 
+    /// Returns the top-level attribute of each path.
+    pub fn collect_attribute_names(&self) -> Vec<String> {
+        let mut names = Vec::new();
+        visit_paths(Node::from_encoded(&self.0), &mut |path| {
+            names.push(String::from_utf8_lossy(Node::from_encoded(path).payload).into_owned());
+        });
+        names
+    }
+
     /// Returns the terms that the condition is the conjunction of.
     pub(crate) fn collect_conjuncts(&self) -> SmallVec<[Node<'_>; 4]> {
         fn push_conjuncts<'a>(node: Node<'a>, conjuncts: &mut SmallVec<[Node<'a>; 4]>) {

@@ -28,6 +28,12 @@ impl Projection {
         Item::from_unsized_buffer(output)
     }
 
+    /// Returns the top-level attribute of each path.
+    pub fn collect_attribute_names(&self) -> Vec<String> {
+        let targets = collect_targets(&self.0).into_iter();
+        targets.map(|target| String::from_utf8_lossy(Node::from_encoded(target.path).payload).into_owned()).collect()
+    }
+
     /// Returns the size of the encoded paths.
     pub fn get_size_bytes(&self) -> usize {
         self.0.len()

@@ -18,6 +18,8 @@ use tombstones::Tombstones;
 
 /// After this long without a mark, a node of a higher rank runs the rounds.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// Rounds stay fast for this long after a request has waited for one.
+const READER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What the destination of a migration must know about feeds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,21 +31,27 @@ pub(crate) struct FeedHandoff {
 
 pub(crate) struct Feeds {
     feed_version: u64,
+    /// At least the sequence of every change that an earlier owner of the group's keys has queued.
+    arrival_sequence: Timestamp,
     queues: BTreeMap<TableId, FeedQueue>,
     tombstones: BTreeMap<TableId, Tombstones>,
     watermarks: BTreeMap<TableId, Watermarks>,
     /// The time of the latest mark, by the rank of its sender.
     mark_times: BTreeMap<u8, MonotonicTime>,
+    /// When a request last waited for a watermark.
+    awaited_at: Option<MonotonicTime>,
 }
 
 impl Feeds {
     pub(crate) fn load(store: &mut dyn GroupStore) -> Self {
         Self {
             feed_version: RecordKind::FeedVersion.load_records(store).pop().unwrap_or(0),
+            arrival_sequence: RecordKind::FeedArrival.load_records(store).pop().unwrap_or_default(),
             queues: FeedQueue::load_all(store),
             tombstones: Tombstones::load_all(store),
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
+            awaited_at: None,
         }
     }
 
@@ -82,13 +90,33 @@ impl Feeds {
         self.queues.iter().filter_map(|(&feed_id, queue)| Some((feed_id, queue.get_head()?))).collect()
     }
 
-    /// Returns the size of the largest queue that gets the changes of the item `key`.
-    pub(crate) fn measure_backlog(&self, map: &ClusterMap, key: &[u8]) -> u64 {
+    /// Returns a feed that gets the changes of the item `key` and whose queue exceeds `max_bytes`, with that queue's size.
+    #[inline]
+    pub(crate) fn find_backlog(&self, map: &ClusterMap, key: &[u8], max_bytes: u64) -> Option<(TableId, u64)> {
         if !map.feeds.is_captured_key(key) {
-            return 0;
+            return None;
         }
-        let queues = map.feeds.iterate_table_feeds(TableId::from_key(key)).filter_map(|feed| self.queues.get(&feed.id));
-        queues.map(FeedQueue::get_size_bytes).max().unwrap_or(0)
+        let feeds = map.feeds.iterate_table_feeds(TableId::from_key(key));
+        let mut sizes = feeds.filter_map(|feed| Some((feed.id, self.queues.get(&feed.id)?.get_size_bytes())));
+        sizes.find(|&(_, size_bytes)| size_bytes > max_bytes)
+    }
+
+    /// Returns whether the queue of `feed_id` has no record up to `sequence`.
+    pub(crate) fn is_delivered(&self, feed_id: TableId, sequence: Timestamp) -> bool {
+        self.queues.get(&feed_id).and_then(FeedQueue::get_head).is_none_or(|head| head >= sequence)
+    }
+
+    /// Returns whether the earlier owners of the group's keys are known to have delivered their records to `feed_id`.
+    pub(crate) fn are_arrivals_delivered(&self, feed_id: TableId) -> bool {
+        self.get_watermarks(feed_id).delivered >= self.arrival_sequence
+    }
+
+    pub(crate) fn record_reader(&mut self, now: MonotonicTime) {
+        self.awaited_at = Some(now);
+    }
+
+    pub(crate) fn has_readers(&self, now: MonotonicTime) -> bool {
+        self.awaited_at.is_some_and(|time| now - time < READER_TIMEOUT)
     }
 
     pub(crate) fn get_watermarks(&self, feed_id: TableId) -> Watermarks {
@@ -129,8 +157,20 @@ impl Feeds {
         FeedHandoff { feed_version: self.feed_version.max(map.feeds.version), floor }
     }
 
-    pub(crate) fn apply_handoff(&mut self, store: &mut dyn GroupStore, table_id: TableId, handoff: FeedHandoff) {
+    /// `high_water` is at least every sequence of the range's source.
+    pub(crate) fn apply_handoff(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        table_id: TableId,
+        handoff: FeedHandoff,
+        high_water: Timestamp,
+    ) {
+        let store = &mut *context.store;
         self.raise_version(store, handoff.feed_version);
+        if context.map.feeds.iterate_table_feeds(table_id).next().is_some() && high_water > self.arrival_sequence {
+            self.arrival_sequence = high_water;
+            RecordKind::FeedArrival.put_record(store, &[], &high_water);
+        }
         if let Some(floor) = handoff.floor {
             self.open_tombstones(table_id).raise_floor(store, floor);
         }

@@ -96,16 +96,15 @@ impl Group {
 
     /// Refuses a write or a prepare of `key` while a feed of its table is too far behind.
     pub(crate) fn check_feed_backlog(&self, map: &ClusterMap, key: &[u8]) -> Result<(), GroupError> {
-        let (size_bytes, max_bytes) = (self.feeds.measure_backlog(map, key), self.config.max_feed_queue_bytes);
-        if size_bytes <= max_bytes {
-            return Ok(());
-        }
-        Err(GroupError::Overloaded(Overload::new(Limit::FeedBacklog, Some(self.id), size_bytes, max_bytes)))
+        let max_bytes = self.config.max_feed_queue_bytes;
+        let Some((feed_id, size_bytes)) = self.feeds.find_backlog(map, key, max_bytes) else { return Ok(()) };
+        let overload = Overload::new(Limit::FeedBacklog, Some(self.id), size_bytes, max_bytes);
+        Err(GroupError::Overloaded(Overload { feed_id: Some(feed_id), ..overload }))
     }
 
     /// Returns whether a backfill or a load of `key` must wait for the feeds of its table.
     pub(crate) fn is_bulk_load_throttled(&self, map: &ClusterMap, key: &[u8]) -> bool {
-        self.feeds.measure_backlog(map, key) > self.config.max_feed_queue_bytes / BULK_SHARE_DIVISOR
+        self.feeds.find_backlog(map, key, self.config.max_feed_queue_bytes / BULK_SHARE_DIVISOR).is_some()
     }
 
     /// Records that `ledger_key` has been committed with the commit timestamp `timestamp`.

@@ -2,8 +2,10 @@
 
 use super::BlockReason;
 use crate::versions::ChangeTracker;
-use coppicedb_model::{CHEAP_EVALUATION_BYTES, Change, EvaluationBudget, Item, MAX_EVALUATION_BYTES, WriteFailure};
-use coppicedb_protocol::{ItemWrite, MonotonicTime, WriteRejection};
+use coppicedb_model::{
+    CHEAP_EVALUATION_BYTES, Change, EvaluationBudget, Item, MAX_EVALUATION_BYTES, WriteFailure, WriteKind,
+};
+use coppicedb_protocol::{FeedCatalog, ItemWrite, MonotonicTime, WriteRejection};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
@@ -44,6 +46,20 @@ fn create_rejection(write: &ItemWrite, current: Option<&Item>, failure: WriteFai
     WriteRejection { failure, item: current.filter(|_| write.returned_items.old_on_failure).cloned() }
 }
 
+/// Like [`coppicedb_model::WriteAction::evaluate`], and also refuses an item with an invalid index key.
+fn evaluate_action(feeds: &FeedCatalog, write: &ItemWrite, current: Option<&Item>) -> Result<Change, WriteFailure> {
+    let change = write.action.evaluate(current)?;
+    if feeds.is_captured_key(&write.key)
+        && let Change::Put(item) = &change
+    {
+        let updated_item = current.filter(|_| matches!(write.action.kind, WriteKind::Update(_)));
+        feeds
+            .validate_item(&write.key, item, updated_item)
+            .map_err(|error| WriteFailure::Invalid(error.to_string()))?;
+    }
+    Ok(change)
+}
+
 impl TurnBudget {
     /// Succeeds if work of `cost_bytes` can run in the turn at `now`. The first of a turn always can.
     pub(super) fn reserve_work(&mut self, now: MonotonicTime, cost_bytes: usize) -> Result<(), BlockReason> {
@@ -60,6 +76,7 @@ impl TurnBudget {
     pub(super) fn evaluate_write(
         &mut self,
         now: MonotonicTime,
+        feeds: &FeedCatalog,
         write: &ItemWrite,
         current: Option<&Item>,
     ) -> Result<Result<Change, WriteRejection>, BlockReason> {
@@ -67,7 +84,7 @@ impl TurnBudget {
         let result = match EvaluationBudget::default().spend_bytes(cost_bytes) {
             Ok(()) => {
                 self.reserve_work(now, cost_bytes)?;
-                write.action.evaluate(current)
+                evaluate_action(feeds, write, current)
             }
             Err(error) => Err(WriteFailure::Invalid(error.to_string())),
         };
@@ -79,6 +96,7 @@ impl TurnBudget {
     pub(super) fn evaluate_prepare(
         &mut self,
         now: MonotonicTime,
+        feeds: &FeedCatalog,
         changes: &ChangeTracker,
         writes: &[ItemWrite],
         current_items: &[Option<Item>],
@@ -97,7 +115,7 @@ impl TurnBudget {
             if cost_bytes <= CHEAP_EVALUATION_BYTES {
                 cheap_cost_bytes += cost_bytes;
             } else {
-                let result = self.evaluate_write(now, write, current)?.map_err(|rejection| rejection.failure);
+                let result = self.evaluate_write(now, feeds, write, current)?.map_err(|rejection| rejection.failure);
                 let result = result.map(|change| PeakItemSize::from_change(current, &change));
                 saved_results.insert(index, (changes.get_change_count(), result));
             }
@@ -106,7 +124,9 @@ impl TurnBudget {
         let results = pairs.map(|(index, (write, current))| {
             let result = match saved_results.get(&index) {
                 Some((_, result)) => result.clone(),
-                None => write.action.evaluate(current).map(|change| PeakItemSize::from_change(current, &change)),
+                None => {
+                    evaluate_action(feeds, write, current).map(|change| PeakItemSize::from_change(current, &change))
+                }
             };
             match result {
                 Ok(size) => (None, size),

@@ -5,6 +5,7 @@
 //! deliver to each other would deadlock.
 
 use super::archive::RETRY_LATER;
+use super::feed_waits::FeedWait;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
 use crate::feed::build_queue_range;
 use crate::group::{Group, build_scan};
@@ -43,14 +44,20 @@ impl<'a> FeedExecutor<'a> {
                 };
                 (FEED_QUEUES, build_queue_range(feed_id, after.max(head), through))
             }
-            FeedRequest::Backfill { range, .. } => (ITEMS, range.clone()),
+            FeedRequest::Backfill { range, .. } | FeedRequest::FindHighestVersion { range } => (ITEMS, range.clone()),
             _ => return false,
         };
         !range.is_empty()
             && store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), request_id)
     }
 
-    pub(super) fn try_request(&mut self, context: &mut LeaderContext<'_>, request: &mut FeedRequest) -> TryResult {
+    pub(super) fn try_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request: &mut FeedRequest,
+        wait: &mut Option<Box<FeedWait>>,
+    ) -> TryResult {
+        let create_wait = |group: &Group, now| Box::new(FeedWait::new(group, now));
         let feeds = &mut self.group.feeds;
         let response = match request {
             FeedRequest::ReadQueue { feed_id, after, through } => {
@@ -77,6 +84,20 @@ impl<'a> FeedExecutor<'a> {
             }
             FeedRequest::CheckRank { rank } => FeedResponse::Outranked(feeds.is_outranked(context.now, *rank)),
             FeedRequest::GetWatermarks { feed_id } => FeedResponse::Watermarks(feeds.get_watermarks(*feed_id)),
+            FeedRequest::AwaitVisibility { feed_id, ticket } => {
+                let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
+                wait.await_visibility(context, self.group, *feed_id, ticket)?
+            }
+            FeedRequest::AwaitDelivery { feed_id, range } => {
+                let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
+                wait.await_delivery(context, self.group, *feed_id, range)?
+            }
+            FeedRequest::FindHighestVersion { range } => {
+                let (next_key, items) = self.group.read_stored_page(context, range)?;
+                let floor = self.group.feeds.open_tombstones(TableId::from_key(&range.start)).get_floor();
+                let versions = items.iter().map(|(_, item)| FeedValue::from_item(item).version);
+                FeedResponse::HighestVersion { next_key, version: versions.fold(floor, Ord::max) }
+            }
         };
         Ok((GroupResponse::Feed(Box::new(response)), get_durable_barrier(context)))
     }
@@ -131,7 +152,8 @@ impl<'a> FeedExecutor<'a> {
         let schema = &map.tables[&table_id].key_schema;
         let writes = items.iter().flat_map(|(key, item)| feed.derive_writes(schema, origin, key, None, Some(item)));
         self.group.enqueue_feed_writes(context, feed_id, sequence, &writes.collect());
-        Ok(FeedResponse::Backfilled { next_key, sequence })
+        let size_bytes = items.iter().map(|(key, item)| (key.len() + item.as_bytes().len()) as u64).sum();
+        Ok(FeedResponse::Backfilled { next_key, size_bytes })
     }
 
     fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {
@@ -148,6 +170,7 @@ impl<'a> FeedExecutor<'a> {
             map_version: migrated_ranges.get_map_version(map),
             feed_version: feeds.get_version(),
             queue_heads: feeds.collect_queue_heads(),
+            has_readers: feeds.has_readers(context.now),
         }
     }
 }

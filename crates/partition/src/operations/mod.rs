@@ -6,6 +6,7 @@
 mod archive;
 mod evaluation;
 mod feed;
+mod feed_waits;
 mod pause;
 mod prepare;
 mod read;
@@ -21,12 +22,14 @@ use coppicedb_protocol::{
     Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime, RequestId,
 };
 use evaluation::SavedResults;
+use feed_waits::FeedWait;
 use read::ScanProgress;
 
 pub(crate) struct Operation {
     pub(crate) request: GroupRequest,
     pub(crate) deadline: MonotonicTime,
     scan_progress: ScanProgress,
+    feed_wait: Option<Box<FeedWait>>,
     saved_results: SavedResults,
     has_prefetched_records: bool,
     has_asked_votes: bool,
@@ -45,6 +48,7 @@ impl Operation {
             request,
             deadline,
             scan_progress: ScanProgress::new(now, arrival_ordinal),
+            feed_wait: None,
             saved_results: SavedResults::new(),
             has_prefetched_records: false,
             has_asked_votes: false,
@@ -83,6 +87,8 @@ pub(crate) enum BlockReason {
     FullTurn,
     /// The request would get a commit timestamp or a vote, and a backup has paused those.
     Pause,
+    /// The request waits for a watermark of a feed, or for records to leave its queue.
+    Feed,
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }

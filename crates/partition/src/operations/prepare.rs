@@ -113,6 +113,7 @@ impl<'a> Preparer<'a> {
             prepare.writes.iter().map(|write| read_item(context.store, &write.key)).collect();
         let (mut rejections, item_sizes) = self.budget.evaluate_prepare(
             context.now,
+            &context.map.feeds,
             &self.group.changes,
             &prepare.writes,
             &current_items,

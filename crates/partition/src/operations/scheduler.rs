@@ -16,8 +16,8 @@ use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{
-    Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit, MonotonicTime,
-    Overload, RequestId,
+    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit,
+    MonotonicTime, Overload, RequestId,
 };
 use std::time::Duration;
 
@@ -32,6 +32,8 @@ pub(crate) struct Scheduler {
     commit_budget: TurnBudget,
     pause: WritePause,
     retried_writes: RetriedWrites,
+    /// A watermark or a queue can have advanced since the waiters for feeds were tried.
+    has_feed_progress: bool,
 }
 
 impl Scheduler {
@@ -42,6 +44,7 @@ impl Scheduler {
             commit_budget: TurnBudget::default(),
             pause: WritePause::default(),
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),
+            has_feed_progress: false,
         }
     }
 
@@ -188,7 +191,13 @@ impl Scheduler {
                 self.create_resolver(group).try_decide(context, *attempt, ledger_key, *proposal)
             }
             GroupRequest::Archive(request) => self.create_archiver(group).try_archive_request(context, request),
-            GroupRequest::Feed(request) => FeedExecutor::new(group).try_request(context, request),
+            GroupRequest::Feed(request) => {
+                self.has_feed_progress |= matches!(
+                    **request,
+                    FeedRequest::Mark { .. } | FeedRequest::ReadQueue { .. } | FeedRequest::AcknowledgeQueue { .. }
+                );
+                FeedExecutor::new(group).try_request(context, request, &mut operation.feed_wait)
+            }
             GroupRequest::Command(_)
             | GroupRequest::PollTask { .. }
             | GroupRequest::Ping
@@ -252,6 +261,15 @@ impl Scheduler {
         if matches!(block_reason, BlockReason::Throttle) {
             self.queues.throttled_writes.push(request_id);
         }
+        if matches!(block_reason, BlockReason::Feed)
+            && let Some(time) = self
+                .queues
+                .get_operation_mut(request_id)
+                .and_then(|operation| operation.feed_wait.as_ref().map(|wait| wait.timeout_at))
+        {
+            self.queues.feed_waiters.insert(request_id);
+            self.queues.advance_timeout(request_id, time);
+        }
         let BlockReason::Items(keys) = block_reason else { return self.queues.leave_queues(request_id) };
         if let Some(time) = self.get_scan_timeout(request_id) {
             self.queues.advance_timeout(request_id, time);
@@ -312,7 +330,7 @@ impl Scheduler {
         while let Some(request_id) = self.queues.pop_due_waiter(context.now) {
             if self.queues.get_waiter(request_id).is_some_and(|waiter| context.now >= waiter.deadline) {
                 self.queues.refuse_waiter(context, request_id, GroupError::Expired);
-            } else if self.get_scan_timeout(request_id).is_some() {
+            } else if self.get_scan_timeout(request_id).is_some() || self.queues.feed_waiters.remove(&request_id) {
                 self.retry_waiter(context, group, request_id);
             } else if self.wound_younger_holders(context, group, request_id) {
                 context.counters.wound_timeout_count += 1;
@@ -348,6 +366,11 @@ impl Scheduler {
 
     /// Tries the waiters of every item that has changed, until nothing changes any more.
     pub(crate) fn serve_changed_items(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
+        if std::mem::take(&mut self.has_feed_progress) {
+            for request_id in std::mem::take(&mut self.queues.feed_waiters) {
+                self.retry_waiter(context, group, request_id);
+            }
+        }
         while let Some(key) = self.queues.pop_changed_key() {
             for request_id in self.queues.list_eager_waiters(&key) {
                 self.retry_waiter(context, group, request_id);

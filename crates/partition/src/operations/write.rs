@@ -60,7 +60,7 @@ impl<'a> Writer<'a> {
             return Err(BlockReason::Items([key.clone()].into()));
         }
         let current = read_item(context.store, key);
-        let result = self.budget.evaluate_write(context.now, write, current.as_ref())?;
+        let result = self.budget.evaluate_write(context.now, &context.map.feeds, write, current.as_ref())?;
         let item_size = PeakItemSize::from_change(current.as_ref(), result.as_ref().unwrap_or(&Change::Keep));
         self.group.migrations.charge_write(key, item_size.encoded_bytes, context.now);
         context.counters.shared_write_count += u64::from(is_locked);

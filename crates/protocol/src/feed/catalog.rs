@@ -1,12 +1,10 @@
 //! The definitions of feeds in the cluster map.
 
 use crate::Timestamp;
-use coppicedb_model::{IndexSchema, TableId};
+use coppicedb_model::{IndexSchema, Item, KeyPosition, KeyRange, TableId, ValidationError};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// DynamoDB's limit on the hash attributes of an index, and on its sort attributes.
-const MAX_INDEX_KEY_ATTRIBUTE_COUNT: usize = 4;
 const MAX_STREAM_SHARD_COUNT: u16 = 1_024;
 
 /// The definition of one generation of a stream.
@@ -31,24 +29,14 @@ pub enum FeedSchema {
     Stream(StreamSchema),
 }
 
-impl FeedSchema {
+impl StreamSchema {
     /// Checks the limits. The error is a message for the client.
-    pub fn validate_limits(&self) -> Result<(), String> {
-        match self {
-            Self::Index(index) => match (index.hash_attributes.len(), index.sort_attributes.len()) {
-                (1..=MAX_INDEX_KEY_ATTRIBUTE_COUNT, 0..=MAX_INDEX_KEY_ATTRIBUTE_COUNT) => Ok(()),
-                (hash_count, sort_count) => Err(format!(
-                    "an index has hash_attribute_count={hash_count} and sort_attribute_count={sort_count}; it needs a \
-                     hash attribute, and can have {MAX_INDEX_KEY_ATTRIBUTE_COUNT} of each"
-                )),
-            },
-            &Self::Stream(StreamSchema { shard_count, .. }) => {
-                if shard_count.is_power_of_two() && shard_count <= MAX_STREAM_SHARD_COUNT {
-                    return Ok(());
-                }
-                Err(format!("shard_count={shard_count} is not a power of two up to {MAX_STREAM_SHARD_COUNT}"))
-            }
+    pub fn validate_limits(self) -> Result<(), String> {
+        let shard_count = self.shard_count;
+        if shard_count.is_power_of_two() && shard_count <= MAX_STREAM_SHARD_COUNT {
+            return Ok(());
         }
+        Err(format!("shard_count={shard_count} is not a power of two up to {MAX_STREAM_SHARD_COUNT}"))
     }
 }
 
@@ -93,12 +81,24 @@ pub struct FeedRecord {
     pub start: FeedBarrier,
     /// The end of a stream's generation, which shows the records up to its sequence.
     pub end: Option<FeedBarrier>,
+    /// The keys of the source table whose entries a backfill has yet to queue. It is empty once the index is complete.
+    pub unfilled_ranges: Vec<KeyRange>,
 }
 
 impl FeedRecord {
     /// Returns the sequence above which the feed needs no change, once that is known.
     pub fn get_end_sequence(&self) -> Option<Timestamp> {
         self.end?.sequence
+    }
+
+    /// Returns the fraction of the source table's hash values that the backfill has passed.
+    pub fn measure_backfill(&self) -> f64 {
+        let get_position = |key: &[u8]| match KeyPosition::from_key(key) {
+            position if position.table_id == self.definition.table_id => position.hash as f64 / u64::MAX as f64,
+            _ => 1.0,
+        };
+        let lengths = self.unfilled_ranges.iter().map(|range| get_position(&range.end) - get_position(&range.start));
+        (1.0 - lengths.sum::<f64>()).clamp(0.0, 1.0)
     }
 
     /// Returns whether the feed is a stream that still gets records.
@@ -142,6 +142,17 @@ impl FeedCatalog {
     /// Returns the feeds that get the changes of `table_id`, in the order of their ids.
     pub fn iterate_table_feeds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
         self.feeds_by_table.get(&table_id).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Checks the index keys of `item`, the new value of `key`. An update of `updated_item` can keep an invalid key, which
+    /// it had before the index existed.
+    pub fn validate_item(&self, key: &[u8], item: &Item, updated_item: Option<&Item>) -> Result<(), ValidationError> {
+        self.iterate_table_feeds(TableId::from_key(key)).try_for_each(|feed| match &feed.definition.schema {
+            FeedSchema::Index(index) if !updated_item.is_some_and(|old_item| index.has_same_key(old_item, item)) => {
+                index.validate_item(&feed.definition.name, item)
+            }
+            _ => Ok(()),
+        })
     }
 
     /// Adds or replaces the feed `feed_id`, or removes it if `feed` is `None`.

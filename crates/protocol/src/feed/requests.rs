@@ -12,12 +12,17 @@ pub struct Watermarks {
     pub delivered: Timestamp,
     /// Every captured change with a commit timestamp up to this one is applied.
     pub resolved: Timestamp,
+    /// Every write is applied that was acknowledged or read before the root group of the source table issued this
+    /// timestamp.
+    pub visible: Timestamp,
 }
 
 impl Watermarks {
     /// Raises each watermark to that of `other`.
     pub fn advance_to(&mut self, other: Self) {
-        *self = Self { delivered: self.delivered.max(other.delivered), resolved: self.resolved.max(other.resolved) };
+        self.delivered = self.delivered.max(other.delivered);
+        self.resolved = self.resolved.max(other.resolved);
+        self.visible = self.visible.max(other.visible);
     }
 }
 
@@ -35,6 +40,8 @@ pub struct FeedMark {
     pub feed_version: u64,
     /// For each feed whose queue is not empty, a sequence below those of its records.
     pub queue_heads: BTreeMap<TableId, Timestamp>,
+    /// A request has recently waited for a watermark.
+    pub has_readers: bool,
 }
 
 /// Consecutive records of a queue.
@@ -67,12 +74,24 @@ pub enum FeedRequest {
     CheckRank { rank: u8 },
     /// Answered by the highest `Watermarks` that were published to this leader.
     GetWatermarks { feed_id: TableId },
+    /// Waits briefly until [`Watermarks::visible`] has reached `ticket`, which the group issues if it is `None`. It goes
+    /// to the root group of the source table. Answered by `Visibility`.
+    AwaitVisibility { feed_id: TableId, ticket: Option<Timestamp> },
+    /// Waits briefly until the feed has the earlier writes to the first keys of `range`. Answered by `Delivery`.
+    AwaitDelivery { feed_id: TableId, range: KeyRange },
+    /// Passes the first keys of `range`, which belongs to a feed. Answered by `HighestVersion`.
+    FindHighestVersion { range: KeyRange },
 }
 
 impl FeedRequest {
     /// Returns the key whose owner executes the request, unless it addresses a group.
     pub fn get_key(&self) -> Option<&Key> {
-        if let Self::Backfill { range, .. } = self { Some(&range.start) } else { None }
+        match self {
+            Self::Backfill { range, .. } | Self::AwaitDelivery { range, .. } | Self::FindHighestVersion { range } => {
+                Some(&range.start)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -82,10 +101,22 @@ impl FeedRequest {
 pub enum FeedResponse {
     Batch(QueueBatch),
     Done,
-    /// The entries of the items below `next_key` are in the index once `delivered` has reached `sequence`.
+    /// The entries of the items below `next_key` are queued. Those items have `size_bytes`.
     Backfilled {
         next_key: Key,
-        sequence: Timestamp,
+        size_bytes: u64,
+    },
+    /// `watermarks.visible` is below `ticket` after a timeout.
+    Visibility {
+        ticket: Timestamp,
+        watermarks: Watermarks,
+    },
+    /// The feed has the earlier writes to the keys below this one. `None` means that the group cannot confirm any soon.
+    Delivery(Option<Key>),
+    /// No key below `next_key` has or had a version above `version`.
+    HighestVersion {
+        next_key: Key,
+        version: Timestamp,
     },
     Mark(FeedMark),
     Outranked(bool),

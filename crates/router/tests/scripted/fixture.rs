@@ -16,7 +16,7 @@ pub const RECEIPT: WriteReceipt =
     WriteReceipt { timestamp: Timestamp(1), old_item: None, new_item: None, size_bytes: 0 };
 pub const WRITTEN: GroupResult = Ok(GroupResponse::Write(Ok(RECEIPT)));
 pub const BACKLOG: GroupError =
-    GroupError::Overloaded(Overload { limit: Limit::StorageBacklog, group_id: None, usage: None });
+    GroupError::Overloaded(Overload { limit: Limit::StorageBacklog, group_id: None, usage: None, feed_id: None });
 pub const REJECTION: Option<WriteRejection> =
     Some(WriteRejection { failure: WriteFailure::ConditionFailed, item: None });
 pub const YES: Result<Vote, GroupError> = Ok(Vote::Yes(Timestamp(10)));

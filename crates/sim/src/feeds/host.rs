@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::{future::pending, sync::Arc, time::Duration};
 
-use coppicedb_feed::{FeedConfig, FeedHost, run_node};
+use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, run_node};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, FeedRequest,
@@ -116,6 +116,12 @@ impl FeedHost for SimulatedFeedHost {
         map.unwrap_or_default()
     }
 
+    fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> {
+        self.simulation.sleep_for(duration)
+    }
+}
+
+impl FeedClient for SimulatedFeedHost {
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
         let simulation = &self.simulation;
         if simulation.is_fault_phase()
@@ -136,9 +142,5 @@ impl FeedHost for SimulatedFeedHost {
             }
         };
         result.unwrap_or(Err(ClientError::Unknown("the process has stopped".into())))
-    }
-
-    fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> {
-        self.simulation.sleep_for(duration)
     }
 }

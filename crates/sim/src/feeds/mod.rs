@@ -1,5 +1,6 @@
 //! Creates, reshards and deletes feeds on the workloads' tables under faults, and checks their watermarks and contents.
 
+mod consistent_reads;
 mod contents;
 mod host;
 mod reader;
@@ -7,15 +8,16 @@ mod reader;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_feed::{FeedConfig, FeedHost, backfill_page};
+use coppicedb_feed::{FeedConfig, FeedHost};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType, TableId};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, FeedDefinition, FeedRecord, FeedSchema, SplitLimits, StreamRecord, StreamSchema,
-    TableChange, Timestamp, Watermarks, format_feed_table_name,
+    CatalogRequest, CatalogResponse, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, SplitLimits, StreamRecord,
+    StreamSchema, TableChange, TableRecord, Timestamp, Watermarks, format_feed_table_name,
 };
 use fastrand::Rng;
-use futures::future::{RemoteHandle, try_join_all};
+use futures::future::{RemoteHandle, try_join, try_join_all};
 
+use self::consistent_reads::PairedItems;
 use self::contents::{Items, check_index, check_stream, collect_items};
 use self::host::SimulatedFeedHost;
 use self::reader::{FeedReader, decode_entry, decode_record};
@@ -60,6 +62,7 @@ fn generate_index(rng: &mut Rng, items: &Items) -> IndexSchema {
         0 => (vec![hash_key], Vec::new()),
         1 => (vec![hash_key], vec![first]),
         2 => (vec![first], Vec::new()),
+        _ if first == second => (vec![hash_key, first], Vec::new()),
         _ => (vec![hash_key, first], vec![second]),
     };
     IndexSchema { hash_attributes, sort_attributes, projection }
@@ -71,6 +74,7 @@ impl FeedCheck {
         let config = FeedConfig {
             batch_interval: choose_duration(rng, 10.0..200.0),
             round_interval: choose_duration(rng, 20.0..300.0),
+            fast_round_interval: choose_duration(rng, 5.0..100.0),
         };
         Self {
             simulation: simulation.clone(),
@@ -82,7 +86,8 @@ impl FeedCheck {
 
     /// Returns the feeds that exist when the fault phase has ended.
     pub async fn run_traffic(&self) -> Result<Vec<CheckedFeed>> {
-        try_join_all((0..SLOT_COUNT).map(|slot_index| self.run_slot(slot_index))).await
+        let slots = try_join_all((0..SLOT_COUNT).map(|slot_index| self.run_slot(slot_index)));
+        Ok(try_join(slots, PairedItems::run_traffic(&self.simulation, &self.host)).await?.0)
     }
 
     async fn run_slot(&self, slot_index: usize) -> Result<CheckedFeed> {
@@ -103,7 +108,7 @@ impl FeedCheck {
                     _ => drop(feed.reader.scan_feed(&self.host).await?),
                 }
             }
-            self.delete_feed(feed.reader.feed_id).await?;
+            self.delete_feed(&feed.reader).await?;
         }
     }
 
@@ -137,9 +142,9 @@ impl FeedCheck {
         Ok(())
     }
 
-    async fn create_feed(&self, definition: FeedDefinition) -> Result<FeedReader> {
+    async fn create_stream(&self, definition: FeedDefinition) -> Result<FeedReader> {
         let simulation = &self.simulation;
-        let request = CatalogRequest::CreateFeed {
+        let request = CatalogRequest::CreateStream {
             definition: definition.clone(),
             created_unix_ms: 0,
             call: simulation.create_call(),
@@ -148,15 +153,36 @@ impl FeedCheck {
             CatalogResponse::Table(table) => table,
             response => bail!("the creation of a feed with definition={definition:?} got response={response:?}"),
         };
-        if matches!(definition.schema, FeedSchema::Stream(_)) {
-            // A stream only grows, so the size limit of the tables would give each record a leaf.
-            let size_bytes = choose_magnitude(&mut simulation.fork_rng(), 5e3..100e3) as u64;
-            let limits = SplitLimits { size_bytes, ..simulation.profile.settings.split_limits };
-            let changes = vec![TableChange::SetSplitLimits(Some(limits))];
-            let request = CatalogRequest::Update { name: table.name.clone(), changes, call: simulation.create_call() };
-            simulation.execute_catalog_call(request).await?;
-        }
+        // A stream only grows, so the size limit of the tables would give each record a leaf.
+        let size_bytes = choose_magnitude(&mut simulation.fork_rng(), 5e3..100e3) as u64;
+        let limits = SplitLimits { size_bytes, ..simulation.profile.settings.split_limits };
+        self.update_table(table.id, TableChange::SetSplitLimits(Some(limits))).await?;
         Ok(FeedReader::new(table.id, definition))
+    }
+
+    async fn update_table(&self, table_id: TableId, change: TableChange) -> Result<Arc<TableRecord>> {
+        let name = loop {
+            match self.host.get_map().tables.get(&table_id) {
+                Some(table) => break table.name.clone(),
+                None => self.simulation.sleep_for(POLL_INTERVAL).await,
+            }
+        };
+        let request = CatalogRequest::Update { name, changes: vec![change], call: self.simulation.create_call() };
+        match self.simulation.execute_catalog_call(request).await? {
+            CatalogResponse::Table(table) => Ok(table),
+            response => bail!("a change of an index got response={response:?}"),
+        }
+    }
+
+    /// Adds an index, and returns it once the catalog shows it as complete.
+    async fn create_index(&self, definition: FeedDefinition, schema: IndexSchema) -> Result<FeedReader> {
+        let change = TableChange::CreateIndex(IndexRecord::new(definition.name.clone(), schema, false));
+        let table = self.update_table(definition.table_id, change).await?;
+        let feed_id = table.settings.find_index(&definition.name).context("a new index is missing")?.feed_id;
+        while !self.host.get_map().feeds.get_feed(feed_id).is_some_and(|feed| feed.unfilled_ranges.is_empty()) {
+            self.simulation.sleep_randomly(10.0..100.0).await;
+        }
+        Ok(FeedReader::new(feed_id, definition))
     }
 
     /// Creates a random feed, and returns it once it is complete.
@@ -174,24 +200,26 @@ impl FeedCheck {
                 has_new_image: true,
             })
         };
-        let is_index = matches!(schema, FeedSchema::Index(_));
-        let mut reader = self.create_feed(FeedDefinition { table_id, name, schema, parent_id: None }).await?;
-        let mut sequence = self.wait_for_barrier(reader.feed_id, |feed| feed.start.sequence).await;
-        let mut range = table_id.get_range();
-        while is_index && !range.is_empty() {
-            match backfill_page(&self.host, reader.feed_id, range.clone()).await {
-                Ok((next_key, page_sequence)) => (range.start, sequence) = (next_key, sequence.max(page_sequence)),
-                Err(_) => self.simulation.sleep_for(POLL_INTERVAL).await,
-            }
+        let definition = FeedDefinition { table_id, name, schema: schema.clone(), parent_id: None };
+        if let FeedSchema::Index(index) = schema {
+            let reader = self.create_index(definition, index).await?;
+            return Ok(CheckedFeed { reader, consumed_records: Vec::new(), early_items: Items::new() });
         }
+        let mut reader = self.create_stream(definition).await?;
+        let sequence = self.wait_for_barrier(reader.feed_id, |feed| feed.start.sequence).await;
         self.scan_until(&mut reader, |watermarks| watermarks.delivered >= sequence).await?;
-        let early_items = if is_index { Items::new() } else { self.scan_table(table_id).await? };
-        Ok(CheckedFeed { reader, consumed_records: Vec::new(), early_items })
+        Ok(CheckedFeed { reader, consumed_records: Vec::new(), early_items: self.scan_table(table_id).await? })
     }
 
-    async fn delete_feed(&self, feed_id: TableId) -> Result<()> {
-        let request =
-            CatalogRequest::Delete { name: format_feed_table_name(feed_id), call: self.simulation.create_call() };
+    async fn delete_feed(&self, reader: &FeedReader) -> Result<()> {
+        let FeedDefinition { table_id, name, schema, .. } = &reader.definition;
+        if matches!(schema, FeedSchema::Index(_)) {
+            return self.update_table(*table_id, TableChange::DeleteIndex(name.clone())).await.map(drop);
+        }
+        let request = CatalogRequest::Delete {
+            name: format_feed_table_name(reader.feed_id),
+            call: self.simulation.create_call(),
+        };
         let response = self.simulation.execute_catalog_call(request).await?;
         ensure!(matches!(response, CatalogResponse::Table(_)), "the deletion of a feed got response={response:?}");
         self.simulation.count_branch("feed deleted");
@@ -238,11 +266,11 @@ impl FeedCheck {
         if let FeedSchema::Stream(stream) = &mut definition.schema {
             stream.shard_count = (2 * stream.shard_count).min(16);
         }
-        let child = self.create_feed(definition).await?;
+        let child = self.create_stream(definition).await?;
         self.consume_generation(feed).await?;
-        feed.reader = child;
+        let parent = std::mem::replace(&mut feed.reader, child);
         self.simulation.count_branch("stream resharded");
-        self.delete_feed(parent_id).await
+        self.delete_feed(&parent).await
     }
 
     async fn wait_until_drained(&self) {
@@ -272,7 +300,25 @@ impl FeedCheck {
         result.with_context(|| format!("feed_id={}", feed.reader.feed_id.0))?;
         // The later checks require bursts of writes to succeed, which a small queue would rightly refuse.
         if self.simulation.profile.has_small_queues {
-            self.delete_feed(feed.reader.feed_id).await?;
+            self.delete_feed(&feed.reader).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks the indexes of the restored tables, whose names have a suffix.
+    pub async fn verify_restored_indexes(&self) -> Result<()> {
+        for table in self.host.get_map().iterate_user_tables().filter(|table| table.name.contains('-')) {
+            for index in &table.settings.indexes {
+                let (name, schema) = (index.name.clone(), FeedSchema::Index(index.schema.clone()));
+                let definition = FeedDefinition { table_id: table.id, name, schema, parent_id: None };
+                let mut reader = FeedReader::new(index.feed_id, definition);
+                self.scan_until(&mut reader, |_| true).await?;
+                let entries =
+                    collect_items(table.id, reader.values.values().map(decode_entry).collect::<Result<_>>()?)?;
+                check_index(&index.schema, &entries, &self.scan_table(table.id).await?)
+                    .with_context(|| format!("table={} index={}", table.name, index.name))?;
+                self.simulation.count_branch("restored index verified");
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use coppicedb_feed::{FeedHost, fetch_watermarks};
+use coppicedb_feed::{FeedClient, fetch_watermarks};
 use coppicedb_model::{Direction, Item, Key, TableId, get_next_key};
 use coppicedb_protocol::{
     ClientRequest, ClientResponse, FeedDefinition, FeedSchema, FeedValue, ScanRequest, StreamRecord, Watermarks,
@@ -52,7 +52,7 @@ impl FeedReader {
 
     /// Checks a value that the previous scan did not have.
     fn check_new_value(&self, value: &FeedValue) -> Result<()> {
-        let Watermarks { delivered, resolved } = self.watermarks;
+        let Watermarks { delivered, resolved, .. } = self.watermarks;
         let (feed_id, version) = (self.feed_id.0, value.version);
         ensure!(version > delivered, "feed_id={feed_id} got version={version:?} after delivered={delivered:?}");
         if matches!(self.definition.schema, FeedSchema::Stream(_)) {

@@ -52,15 +52,15 @@ fn format_numbers(numbers: &[(&str, i64)]) -> String {
     numbers.iter().map(|(name, value)| format!(r#""{name}":{{"N":"{value}"}}"#)).collect::<Vec<_>>().join(",")
 }
 
-fn parse_condition(text: &str, values: &[(&str, i64)]) -> Condition {
+pub(crate) fn parse_condition(text: &str, values: &[(&str, i64)]) -> Condition {
     Condition::parse(text, &format!("{{{}}}", format_numbers(values))).expect("a workload's condition is valid")
 }
 
-fn get_number(item: &Item, name: &str) -> Option<i64> {
+pub(crate) fn get_number(item: &Item, name: &str) -> Option<i64> {
     item.get_attribute(name)?.as_i64()
 }
 
-fn get_sort_number(item: &Item) -> Option<u64> {
+pub(crate) fn get_sort_number(item: &Item) -> Option<u64> {
     item.get_attribute("sk")?.as_str()?.parse().ok()
 }
 
@@ -74,7 +74,7 @@ impl ItemAddress {
     }
 
     /// Returns the range of all items with this hash key.
-    fn build_range(&self) -> KeyRange {
+    pub(crate) fn build_range(&self) -> KeyRange {
         KeyRange::from_prefix(&build_key(self.table_id, self.hash_key.as_bytes(), &[]))
     }
 
@@ -97,7 +97,7 @@ impl ItemAddress {
     }
 
     /// `values` is the members of a JSON object.
-    fn build_update(&self, text: &str, values: &str, condition: Option<Condition>) -> ItemWrite {
+    pub(crate) fn build_update(&self, text: &str, values: &str, condition: Option<Condition>) -> ItemWrite {
         let update = Update::parse(text, &format!("{{{}}}", self.format_key()), &format!("{{{values}}}"));
         self.build_write(WriteKind::Update(update.expect("a workload's update is valid")), condition)
     }

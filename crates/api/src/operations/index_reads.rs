@@ -1,0 +1,232 @@
+//! The pages of secondary indexes.
+//!
+//! Invariant: a consistent page is read only after the index has every write that was acknowledged before the request.
+
+use super::call::Call;
+use super::page::{MAX_PAGE_BYTES, PageBounds};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::table_cache::Table;
+use coppicedb_feed::{FeedClient, IndexAddress, fetch_highest_version};
+use coppicedb_model::{Condition, Direction, IndexProjection, Item, Key, KeyRange, get_next_key};
+use coppicedb_protocol::{ClientRequest, ClientResult, FeedValue, GroupError, IndexRecord, Page, REQUEST_TIMEOUT};
+use futures_util::future::try_join_all;
+use smallvec::smallvec;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const SNAPSHOT_HEADER: &str = "x-coppice-snapshot";
+/// A snapshot page is not read again this long before the deadline.
+const SNAPSHOT_MARGIN: Duration = Duration::from_secs(1);
+/// The entries of a page whose items are read from the table.
+const MAX_FETCHED_ITEM_COUNT: usize = 2_000;
+const FETCH_CONCURRENCY: usize = 32;
+
+/// A valid read of an index.
+pub(super) struct IndexRead<'a> {
+    pub table: &'a Table,
+    pub index: &'a IndexRecord,
+    /// The request needs an attribute that only the table has.
+    fetches_items: bool,
+}
+
+/// The result of an [`IndexRead`].
+pub(super) struct IndexPage {
+    /// The entries, or the items that they were replaced by. It can be empty although a limit has ended it.
+    pub page: Page,
+    /// The last entry that was read.
+    pub last_entry: Option<Item>,
+    pub entry_bytes: usize,
+}
+
+/// Outdated indexes of a cached table can cause such an error, so the request runs again with those of the catalog.
+fn create_schema_error(message: String) -> ApiError {
+    ApiError::new(ErrorKind::SchemaMismatch, message)
+}
+
+impl<'a> IndexRead<'a> {
+    /// `projected_names` and `filtered_names` are the top-level attributes of the request's expressions.
+    pub fn new(
+        table: &'a Table,
+        index_name: &str,
+        selects_all: bool,
+        projected_names: Vec<String>,
+        filtered_names: Vec<String>,
+    ) -> ApiResult<Self> {
+        let index = table.indexes.iter().find(|index| index.name == index_name);
+        let index = index
+            .ok_or_else(|| create_schema_error(format!("The table does not have the specified index: {index_name}")))?;
+        if index.is_backfilling {
+            let kind = if index.is_local { "local" } else { "global" };
+            return Err(create_schema_error(format!(
+                "Cannot read from backfilling {kind} secondary index: {index_name}"
+            )));
+        }
+        let join_missing_names = |mut names: Vec<String>| {
+            names.retain(|name| !index.schema.is_projected(&table.key_schema, name));
+            names.dedup();
+            (!names.is_empty()).then(|| names.join(", "))
+        };
+        let reason = if selects_all && index.schema.projection != IndexProjection::All {
+            Some(format!(
+                "Select type ALL_ATTRIBUTES is not supported for global secondary index {index_name} because its projection type is not ALL"
+            ))
+        } else if let Some(names) = join_missing_names(projected_names) {
+            Some(format!("Global secondary index {index_name} does not project [{names}]"))
+        } else {
+            join_missing_names(filtered_names).map(|names| {
+                format!("Secondary index {index_name} does not project one or more filter attributes: [{names}]")
+            })
+        };
+        match reason {
+            Some(reason) if !index.is_local => {
+                Err(create_schema_error(format!("One or more parameter values were invalid: {reason}")))
+            }
+            reason => Ok(Self { table, index, fetches_items: reason.is_some() }),
+        }
+    }
+
+    pub fn fetches_items(&self) -> bool {
+        self.fetches_items
+    }
+
+    /// Returns the key of an `ExclusiveStartKey`.
+    pub fn build_lookup_key(&self, key_attributes: &Item) -> ApiResult<Key> {
+        let result = self.index.schema.build_lookup_key(self.index.feed_id, &self.table.key_schema, key_attributes);
+        result.map_err(ApiError::from_schema_error)
+    }
+
+    /// Returns the `LastEvaluatedKey` of `entry`, which can also be its item.
+    pub fn extract_key(&self, entry: &Item) -> Item {
+        self.index.schema.extract_key(&self.table.key_schema, entry)
+    }
+
+    fn build_entry_key(&self, entry: &Item) -> Option<Key> {
+        self.index.schema.build_entry_key(self.index.feed_id, &self.table.build_item_key(entry).ok()?, entry)
+    }
+
+    fn convert_wait_error(&self, error: GroupError) -> ApiError {
+        let message = format!(
+            "index={:?} is not known to have all acknowledged writes after timeout={REQUEST_TIMEOUT:?}, because it is \
+             behind its table or a replica group is unavailable",
+            self.index.name
+        );
+        ApiError::new(
+            if error == GroupError::TableDropped { ErrorKind::TableDropped } else { ErrorKind::Refused },
+            message,
+        )
+    }
+}
+
+/// Its requests share the deadline of the call's reads.
+impl<B: Backend> FeedClient for Call<'_, B> {
+    fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
+        self.server.backend.execute_until(request, self.get_read_deadline())
+    }
+}
+
+impl<B: Backend> Call<'_, B> {
+    /// Returns whether the request asks for a page that shows one point in time.
+    pub fn is_snapshot_requested(&self) -> ApiResult<bool> {
+        match self.request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(SNAPSHOT_HEADER)) {
+            Some(header) if header.value.eq_ignore_ascii_case(b"true") => Ok(true),
+            Some(header) if !header.value.eq_ignore_ascii_case(b"false") => {
+                Err(ApiError::from_invalid_input("the header X-Coppice-Snapshot must be true or false"))
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// A Scan has no `key_condition`.
+    pub async fn read_index_page(
+        &self,
+        read: &IndexRead<'_>,
+        mut bounds: PageBounds,
+        key_condition: Option<&Condition>,
+        is_consistent: bool,
+    ) -> ApiResult<IndexPage> {
+        let IndexRead { table, index, fetches_items } = *read;
+        let address = IndexAddress { feed_id: index.feed_id, root_group_id: table.root_group_id };
+        if self.is_snapshot_requested()? {
+            return self.read_snapshot_page(read, address, bounds).await;
+        }
+        if is_consistent {
+            let local_condition = key_condition.filter(|_| index.is_local);
+            let result =
+                match local_condition.and_then(|condition| index.schema.build_local_item_range(table.id, condition)) {
+                    Some(item_range) => address.wait_for_range(self, item_range).await,
+                    None => address.wait_for_writes(self).await.map(drop),
+                };
+            result.map_err(|error| read.convert_wait_error(error))?;
+        }
+        if !fetches_items {
+            return self.read_entries(&bounds).await;
+        }
+        bounds.limit = bounds.limit.min(MAX_FETCHED_ITEM_COUNT);
+        self.fetch_items(read, self.read_entries(&bounds).await?).await
+    }
+
+    async fn read_entries(&self, bounds: &PageBounds) -> ApiResult<IndexPage> {
+        let Page { items, is_limit_reached } = self.read_admitted_page(bounds).await?;
+        let items: Vec<_> =
+            items.iter().filter_map(|item| FeedValue::from_item(item).payload).map(Item::from_encoded).collect();
+        let (last_entry, entry_bytes) = (items.last().cloned(), items.iter().map(Item::get_size_bytes).sum());
+        Ok(IndexPage { page: Page { items, is_limit_reached }, last_entry, entry_bytes })
+    }
+
+    /// Reads the page until none of its keys has changed since the commit timestamp up to which the index was complete.
+    async fn read_snapshot_page(
+        &self,
+        read: &IndexRead<'_>,
+        address: IndexAddress,
+        bounds: PageBounds,
+    ) -> ApiResult<IndexPage> {
+        if read.fetches_items {
+            return Err(ApiError::from_invalid_input(
+                "X-Coppice-Snapshot allows only attributes that the index projects",
+            ));
+        }
+        while Instant::now() + SNAPSHOT_MARGIN < self.get_read_deadline() {
+            let watermarks = address.wait_for_writes(self).await.map_err(|error| read.convert_wait_error(error))?;
+            let result = self.read_entries(&bounds).await?;
+            let last_entry = result.last_entry.as_ref().filter(|_| result.page.is_limit_reached);
+            let range = match (last_entry.and_then(|entry| read.build_entry_key(entry)), bounds.direction) {
+                (Some(key), Direction::Forward) => KeyRange { end: get_next_key(&key), ..bounds.range.clone() },
+                (Some(key), Direction::Backward) => KeyRange { start: key, ..bounds.range.clone() },
+                (None, _) => bounds.range.clone(),
+            };
+            if fetch_highest_version(self, range).await.map_err(|error| read.convert_wait_error(error))?
+                <= watermarks.resolved
+            {
+                return Ok(result);
+            }
+        }
+        let message = format!(
+            "the entries of this page of index={:?} change too often for X-Coppice-Snapshot; use a lower Limit or a narrower key condition",
+            read.index.name
+        );
+        Err(ApiError::new(ErrorKind::Refused, message))
+    }
+
+    /// Replaces the entries by their items, up to the size of a page. It omits an entry that its item no longer gives.
+    async fn fetch_items(&self, read: &IndexRead<'_>, entries: IndexPage) -> ApiResult<IndexPage> {
+        let fetch_item = async |entry: &Item| {
+            let item = self.read_keys(smallvec![read.table.build_item_key(entry)?]).await?.pop().flatten();
+            let item = item.filter(|item| read.index.schema.has_same_key(entry, item));
+            let reservation = self.server.reserve_item(item.as_ref().map_or(0, Item::get_size_bytes))?;
+            Ok::<_, ApiError>((item, reservation))
+        };
+        let mut page = Page { items: Vec::new(), is_limit_reached: entries.page.is_limit_reached };
+        let mut size_bytes = 0;
+        for chunk in entries.page.items.chunks(FETCH_CONCURRENCY) {
+            for item in try_join_all(chunk.iter().map(fetch_item)).await?.into_iter().filter_map(|(item, _)| item) {
+                size_bytes += item.get_size_bytes();
+                page.items.push(item);
+                if size_bytes >= MAX_PAGE_BYTES as usize {
+                    return Ok(IndexPage { page: Page { is_limit_reached: true, ..page }, ..entries });
+                }
+            }
+        }
+        Ok(IndexPage { page, ..entries })
+    }
+}

@@ -1,0 +1,117 @@
+//! Fills the indexes that were added to tables with items. The items stay at their owners, which queue their entries.
+//!
+//! Invariant: a backfill ends only after the entries of all its pages are applied. Any saved progress is valid, because
+//! a queued record is durable, so several nodes can run one backfill at once.
+
+use crate::client::call_group;
+use crate::host::{FeedHost, IDLE_INTERVAL};
+use crate::reads::IndexAddress;
+use coppicedb_model::{KeyRange, TableId};
+use coppicedb_protocol::{CatalogRequest, ClientRequest, FeedRecord, FeedRequest, FeedResponse};
+use futures_util::future::{join_all, pending, select};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeSet, pin::pin, time::Duration};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Runs every unfinished backfill while `is_coordinator` holds.
+pub(crate) async fn run_backfills(host: &impl FeedHost, is_coordinator: &Cell<bool>) {
+    let running_ids = &RefCell::new(BTreeSet::new());
+    let mut backfills = FuturesUnordered::new();
+    loop {
+        let map = host.get_map();
+        let is_due = |feed: &FeedRecord| !feed.unfilled_ranges.is_empty() && feed.start.sequence.is_some();
+        for feed in map.feeds.iterate_feeds().filter(|feed| is_coordinator.get() && is_due(feed)) {
+            if running_ids.borrow_mut().insert(feed.id) {
+                let root_group_id = map.tables[&feed.definition.table_id].root_group_id;
+                let address = IndexAddress { feed_id: feed.id, root_group_id };
+                let ranges = feed.unfilled_ranges.iter().cloned().map(RefCell::new).collect();
+                backfills.push(async move {
+                    let backfill = Backfill { host, address, ranges };
+                    select(pin!(backfill.fill_index()), pin!(backfill.wait_until_obsolete(is_coordinator))).await;
+                    running_ids.borrow_mut().remove(&address.feed_id);
+                });
+            }
+        }
+        let progress = async {
+            while backfills.next().await.is_some() {}
+            pending::<()>().await;
+        };
+        let pause = host.sleep_for(if is_coordinator.get() { POLL_INTERVAL } else { IDLE_INTERVAL });
+        select(pin!(progress), pin!(pause)).await;
+    }
+}
+
+fn is_backfilling(host: &impl FeedHost, feed_id: TableId) -> bool {
+    host.get_map().feeds.get_feed(feed_id).is_some_and(|feed| !feed.unfilled_ranges.is_empty())
+}
+
+struct Backfill<'a, H> {
+    host: &'a H,
+    address: IndexAddress,
+    /// The keys whose entries are not queued yet.
+    ranges: Vec<RefCell<KeyRange>>,
+}
+
+impl<H: FeedHost> Backfill<'_, H> {
+    async fn wait_until_obsolete(&self, is_coordinator: &Cell<bool>) {
+        while is_coordinator.get() && is_backfilling(self.host, self.address.feed_id) {
+            self.host.sleep_for(IDLE_INTERVAL).await;
+        }
+    }
+
+    /// Never returns, because it repeats its last request until the node's map shows the result.
+    async fn fill_index(&self) {
+        let save_progress = async {
+            loop {
+                self.host.sleep_for(SAVE_INTERVAL).await;
+                if let Some(unfilled_ranges) = Some(self.list_unfilled_ranges()).filter(|ranges| !ranges.is_empty()) {
+                    self.save_ranges(unfilled_ranges).await;
+                }
+            }
+        };
+        select(join_all(self.ranges.iter().map(|range| self.fill_range(range))), pin!(save_progress)).await;
+        while self.address.wait_for_backlog(self.host).await.is_err() {
+            self.host.sleep_for(POLL_INTERVAL).await;
+        }
+        loop {
+            self.save_ranges(Vec::new()).await;
+            self.host.sleep_for(IDLE_INTERVAL).await;
+        }
+    }
+
+    fn list_unfilled_ranges(&self) -> Vec<KeyRange> {
+        self.ranges.iter().map(|range| range.borrow().clone()).filter(|range| !range.is_empty()).collect()
+    }
+
+    /// A later call makes up for a failure.
+    async fn save_ranges(&self, unfilled_ranges: Vec<KeyRange>) {
+        let request = CatalogRequest::SaveBackfill { feed_id: self.address.feed_id, unfilled_ranges };
+        let _ = self.host.execute_request(ClientRequest::Catalog(request)).await;
+    }
+
+    /// Returns the bytes per second of one range. Each process reads as much as one migration copies.
+    fn compute_range_rate(&self) -> f64 {
+        let map = self.host.get_map();
+        let process_count =
+            map.nodes.values().filter(|node| node.can_receive_replicas() && node.shard_index == 0).count();
+        let range_count = self.ranges.iter().filter(|range| !range.borrow().is_empty()).count();
+        map.settings.migration_rate as f64 * (process_count.max(1) as f64 / range_count.max(1) as f64).min(1.0)
+    }
+
+    async fn fill_range(&self, range: &RefCell<KeyRange>) {
+        while !range.borrow().is_empty() {
+            let request = FeedRequest::Backfill { feed_id: self.address.feed_id, range: range.borrow().clone() };
+            let pause = match call_group(self.host, None, request).await {
+                Ok(FeedResponse::Backfilled { next_key, size_bytes }) => {
+                    range.borrow_mut().start = next_key;
+                    Duration::from_secs_f64(size_bytes as f64 / self.compute_range_rate())
+                }
+                _ => POLL_INTERVAL,
+            };
+            self.host.sleep_for(pause).await;
+        }
+    }
+}
