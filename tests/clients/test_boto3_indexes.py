@@ -127,7 +127,9 @@ def test_multi_attribute_keys_are_queried_from_the_left(client: Any, market: str
 
     def query(condition: str, **values: int | str) -> list[int]:
         condition = f"kind = :k AND realm = :r {condition}"
-        return list_numbers(query_index(client, market, "by_realm", condition, None, k="sword", r="north", **values), "sk")
+        return list_numbers(
+            query_index(client, market, "by_realm", condition, None, k="sword", r="north", **values), "sk"
+        )
 
     assert query("") == [0, 1, 2, 3, 4]
     assert query("AND title = :t", t="a") == [0, 1]
@@ -249,7 +251,7 @@ def test_invalid_definitions_are_refused(client: Any, market: str, table_name: s
             client.update_table(TableName=market, GlobalSecondaryIndexUpdates=[{"Delete": {"IndexName": name}}])
 
 
-def test_index_is_added_and_deleted_under_traffic(clients: list[Any], table: str) -> None:
+def test_index_is_added_checked_and_deleted_under_traffic(clients: list[Any], cluster: Cluster, table: str) -> None:
     client, padding = clients[0], "x" * 500
     put_items(
         client, table, [build_item(f"p{index}", 0, kind="sword", price=index, padding=padding) for index in range(600)]
@@ -275,6 +277,7 @@ def test_index_is_added_and_deleted_under_traffic(clients: list[Any], table: str
         wait_until(
             lambda: describe_indexes(client, table)["by_price"]["IndexStatus"] == "ACTIVE", "the index is active"
         )
+        assert cluster.query_json("admin", "check-index", table, "by_price")["differences"] == []
         list(writers)
     # An item keeps the invalid key that it had before the index existed, and has no entry.
     client.update_item(TableName=table, Key=build_item("violation", 0), UpdateExpression="SET note = kind")
@@ -284,6 +287,18 @@ def test_index_is_added_and_deleted_under_traffic(clients: list[Any], table: str
     assert sorted(entries, key=lambda item: item["pk"]["S"]) == sorted(
         (item for item in items if "N" in item["price"]), key=lambda item: item["pk"]["S"]
     )
+
+    def get_index_status() -> JsonObject:
+        indexes: list[JsonObject] = cluster.query_json("status")["indexes"]
+        return next(index for index in indexes if index["table"] == table)
+
+    hidden_table = get_index_status()["hidden_table"]
+    cluster.query_json("admin", "rebuild-index", table, "by_price")
+    wait_until(lambda: describe_indexes(client, table)["by_price"]["IndexStatus"] == "ACTIVE", "the index is rebuilt")
+    wait_until(lambda: get_index_status()["hidden_table"] != hidden_table, "the status shows the new index")
+    report = cluster.query_json("admin", "check-index", table, "by_price")
+    assert report == {"item_count": len(items), "entry_count": len(entries), "skipped_count": 0, "differences": []}
+    assert "has no index missing" in cluster.run_command("admin", "rebuild-index", table, "missing").stderr
 
     client.update_table(TableName=table, GlobalSecondaryIndexUpdates=[{"Delete": {"IndexName": "by_price"}}])
     assert describe_indexes(clients[1], table) == {}

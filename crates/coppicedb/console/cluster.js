@@ -1,4 +1,4 @@
-// The views of the cluster status: health, totals, nodes and groups. Lists are bounded, and long ones show
+// The views of the cluster status: health, totals, nodes, groups and indexes. Lists are bounded, and long ones show
 // their problems first.
 /** @import { ClusterStatus, GroupHealth, NodeStatus } from "./types.js" */
 /** @import { Tone } from "./dom.js" */
@@ -9,7 +9,9 @@ import { formatCount, formatInteger, formatList, formatSize } from "./format.js"
 
 const MAX_NODE_ROW_COUNT = 10;
 const MAX_GROUP_ROW_COUNT = 5;
+const MAX_INDEX_ROW_COUNT = 8;
 const MAX_ALERT_COUNT = 3;
+const MAX_NORMAL_LAG_MS = 1000;
 
 /** The worst is first. @type {Record<GroupHealth, Tone>} */
 const GROUP_TONES = {
@@ -175,6 +177,25 @@ function renderGroups(status) {
   renderInto("groups", bar, createNote(`Replica groups: ${counts.join(", ")}`), abnormalGroups.length > 0 ? table : "");
 }
 
+/** @param {import("./types.js").IndexStatus} index @returns {[Tone, string]} */
+function describeIndexState({ backfill_progress: progress, lag_ms: lagMs }) {
+  if (progress !== null) return ["info", `backfilling, ${Math.floor(100 * progress)}%`];
+  return lagMs > MAX_NORMAL_LAG_MS ? ["warning", "behind"] : ["good", "active"];
+}
+
+/** @param {ClusterStatus} status */
+function renderIndexes({ indexes = [] }) {
+  getControl("index-card").hidden = indexes.length === 0;
+  const isNormal = (/** @type {typeof indexes[0]} */ index) => Number(describeIndexState(index)[0] === "good");
+  const rows = [...indexes].sort((left, right) => isNormal(left) - isNormal(right));
+  const table = createTable(["Index", "Lag", "Backlog"], rows, MAX_INDEX_ROW_COUNT, (index) => [
+    [createBadge(...describeIndexState(index)), ` ${index.table} / ${index.name}`],
+    `${formatInteger(index.lag_ms)} ms`,
+    formatSize(index.backlog_bytes),
+  ]);
+  renderInto("indexes", table);
+}
+
 /** @param {ClusterStatus} status */
 export function renderCluster(status) {
   renderInto("health", createBadge(...describeHealth(status)));
@@ -182,4 +203,5 @@ export function renderCluster(status) {
   renderTotals(status);
   renderNodes(status);
   renderGroups(status);
+  renderIndexes(status);
 }

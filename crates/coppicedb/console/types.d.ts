@@ -50,6 +50,14 @@ export interface BackupStatus {
   is_unconfirmed: boolean;
 }
 
+export interface IndexStatus {
+  table: string;
+  name: string;
+  backfill_progress: number | null;
+  lag_ms: number;
+  backlog_bytes: number;
+}
+
 export interface ClusterStatus extends LeafTotals {
   is_controller_available: boolean;
   under_replicated_group_count: number;
@@ -59,6 +67,7 @@ export interface ClusterStatus extends LeafTotals {
   nodes: NodeStatus[];
   groups: GroupStatus[];
   tables: string[];
+  indexes?: IndexStatus[];
   backup?: BackupStatus | null;
   conflicting_clusters?: string[];
   history_conflicts?: { message: string }[];

@@ -4,6 +4,7 @@
 //! reaches the cluster and the clock through [`FeedHost`], so the simulator runs this code. See `docs/internals/feeds.md`.
 
 mod backfill;
+mod check;
 mod client;
 mod coordinator;
 mod dispatcher;
@@ -11,6 +12,7 @@ mod host;
 mod reads;
 mod watermarks;
 
+pub use check::{CheckedPage, DifferenceKind, IndexCheck};
 pub use client::fetch_watermarks;
 pub use host::{FeedClient, FeedConfig, FeedHost};
 pub use reads::{IndexAddress, fetch_highest_version};

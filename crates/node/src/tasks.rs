@@ -80,7 +80,7 @@ impl Node {
             }
             JobRequest::ListFeedQueues => {
                 let queues = self.iterate_partition_leaders().flat_map(|(group_id, _, leader)| {
-                    leader.iterate_feed_queues().map(move |feed_id| (group_id, feed_id))
+                    leader.list_feed_backlogs().into_iter().map(move |backlog| (group_id, backlog.feed_id))
                 });
                 self.respond_to_job(token, JobResponse::FeedQueues(queues.collect()));
             }

@@ -10,10 +10,10 @@ use crate::retention::RecordIndexSize;
 use crate::shape::Reshaper;
 use crate::tables::TableDropper;
 use crate::timer::{BACKGROUND_STEP_INTERVAL, PeriodicTimer};
-use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, GroupCommand, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult, LeaderContext,
-    MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
+    AttemptId, FeedBacklog, GroupCommand, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult,
+    LeaderContext, MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
 };
 use std::time::Duration;
 
@@ -50,6 +50,7 @@ impl PartitionLeader {
         GroupLoad {
             in_doubt_transaction_count: find_in_doubt_attempts(&self.group.intents, now).len() as u32,
             drop_version: self.table_dropper.get_finished_version(),
+            feed_backlogs: self.list_feed_backlogs(),
             ..measure_leaves(&self.group.tree, &self.group.migrations)
         }
     }
@@ -77,8 +78,8 @@ impl PartitionLeader {
     }
 
     /// Returns the feeds for which the group can have undelivered changes.
-    pub fn iterate_feed_queues(&self) -> impl Iterator<Item = TableId> {
-        self.group.feeds.iterate_pending_feeds()
+    pub fn list_feed_backlogs(&self) -> Vec<FeedBacklog> {
+        self.group.feeds.list_backlogs()
     }
 
     /// Drops the outcome markers of an attempt whose ledger key is committed.

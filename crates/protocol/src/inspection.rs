@@ -74,6 +74,18 @@ pub struct GroupLoad {
     pub in_doubt_transaction_count: u32,
     /// The highest [`crate::ClusterMap::drop_version`] that the group has committed.
     pub drop_version: u64,
+    /// The queues that have records.
+    pub feed_backlogs: Vec<FeedBacklog>,
+}
+
+/// The changes that one group has yet to deliver to a feed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct FeedBacklog {
+    pub feed_id: TableId,
+    pub size_bytes: u64,
+    /// The age of the oldest, as of the group's latest change or mark.
+    pub lag_ms: u64,
 }
 
 /// Combines rates into one measure of CPU cost, in which a write is 1.

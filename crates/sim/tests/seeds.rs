@@ -22,6 +22,7 @@ const BRANCH_NAMES: &[&str] = &[
     "snapshot page",
     "restored index verified",
     "feed deleted",
+    "index page checked",
     "index verified",
     "late first try on a new table",
     "link cut for the rest of the run",

@@ -2,12 +2,12 @@
 
 use super::blocked_moves::list_blocked_moves;
 use super::find_leaders;
-use super::types::{ClusterStatus, GroupHealth, GroupStatus, NodeStatus};
+use super::types::{ClusterStatus, GroupHealth, GroupStatus, IndexStatus, NodeStatus};
 use crate::failure_domains::{FailureDomains, get_full_replica_count};
 use crate::messages::NodeDescription;
 use crate::planner::Volumes;
 use crate::topology::has_same_nodes;
-use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, NodeId, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, NodeId, NodeRecord, NodeState, format_feed_table_name};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -> NodeStatus {
@@ -32,6 +32,31 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
         disk_capacity_bytes: disk.capacity_bytes,
         disk_free_bytes: disk.free_bytes,
     }
+}
+
+fn list_indexes<'a>(map: &ClusterMap, loads: impl Iterator<Item = &'a GroupLoad>) -> Vec<IndexStatus> {
+    let mut indexes = BTreeMap::new();
+    for table in map.iterate_user_tables() {
+        for index in &table.settings.indexes {
+            let backfilled_feed = map.feeds.get_feed(index.feed_id).filter(|_| index.is_backfilling);
+            let status = IndexStatus {
+                table: table.name.clone(),
+                name: index.name.clone(),
+                hidden_table: format_feed_table_name(index.feed_id),
+                backfill_progress: backfilled_feed.map(|feed| feed.measure_backfill()),
+                lag_ms: 0,
+                backlog_bytes: 0,
+            };
+            indexes.insert(index.feed_id, status);
+        }
+    }
+    for backlog in loads.flat_map(|load| &load.feed_backlogs) {
+        if let Some(index) = indexes.get_mut(&backlog.feed_id) {
+            index.lag_ms = index.lag_ms.max(backlog.lag_ms);
+            index.backlog_bytes += backlog.size_bytes;
+        }
+    }
+    indexes.into_values().collect()
 }
 
 pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, NodeDescription>) -> ClusterStatus {
@@ -127,6 +152,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         nodes,
         groups,
         tables: tables.into_iter().collect(),
+        indexes: list_indexes(map, leaders.values().map(|(_, group)| &group.load)),
         blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space, |id| {
             get_disk(id).is_refusing_copies
         }),

@@ -41,6 +41,8 @@ pub enum AdminRequest {
     Migrate { table: String, partition_id: PartitionId, destination: Option<GroupId> },
     /// Changes the given split thresholds of a table. With none given, restores the defaults. Answered by `Message`.
     SetLimits { table: String, size_bytes: Option<u64>, write_rate: Option<u32>, read_rate: Option<u32> },
+    /// Discards the entries of an index, and starts its backfill. Answered by `Message`.
+    RebuildIndex { table: String, index: String },
     /// Starts to move every replica off a node. Answered by `Message`; `Status` shows the progress.
     DrainNode { node_id: NodeId },
     /// Lets a draining node host replicas again. Answered by `Message`.
@@ -100,6 +102,7 @@ impl AdminRequest {
             | Self::TableSize { table }
             | Self::Split { table, .. }
             | Self::Migrate { table, .. }
+            | Self::RebuildIndex { table, .. }
             | Self::SetLimits { table, .. } => Some(table),
             _ => None,
         }
@@ -193,6 +196,9 @@ pub struct ClusterStatus {
     pub groups: Vec<GroupStatus>,
     /// The names of the tables that are not in deletion.
     pub tables: Vec<String>,
+    /// The secondary indexes of those tables.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexes: Vec<IndexStatus>,
     /// The repairs and drains that wait for a node in another failure domain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_moves: Vec<BlockedMove>,
@@ -208,6 +214,22 @@ pub struct ClusterStatus {
     /// The nodes that exchange no data with their peers, because they have or may have another history.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub history_conflicts: Vec<crate::HistoryConflict>,
+}
+
+/// One secondary index of a [`ClusterStatus`]. Its figures omit the groups without a leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct IndexStatus {
+    pub table: String,
+    pub name: String,
+    /// The name under which `tree` and `hot-keys` show its entries.
+    pub hidden_table: String,
+    /// The fraction of the table's hash values that an unfinished backfill has passed.
+    pub backfill_progress: Option<f64>,
+    /// The age of the oldest change that is not delivered to it.
+    pub lag_ms: u64,
+    /// The size of all such changes.
+    pub backlog_bytes: u64,
 }
 
 /// One node of a [`ClusterStatus`].

@@ -121,6 +121,10 @@ fn finish_change(group_id: GroupId, message: String, response: Option<GroupRespo
             }),
             ControllerResponse::RepairTimeouts(result) => result,
             ControllerResponse::Catalog { response: CatalogResponse::Table(_), .. } => Ok(message),
+            ControllerResponse::Catalog { response: CatalogResponse::IndexNotFound(name), .. } => {
+                Err(format!("the table has no index {name}"))
+            }
+            ControllerResponse::Catalog { response: CatalogResponse::Invalid(reason), .. } => Err(reason),
             _ => Err("the table was deleted".into()),
         },
     };
@@ -292,6 +296,13 @@ impl Agent {
                 }
                 let message = format!("leaves of table {table} split at {values}");
                 let changes = vec![TableChange::SetSplitLimits(limits)];
+                let request =
+                    CatalogRequest::Update { name: table, changes, call: CallIdentity::new(self.rng.u128(..), 1) };
+                start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
+            }
+            AdminRequest::RebuildIndex { table, index } => {
+                let message = format!("index {index} of table {table} is being backfilled; see `coppice status`");
+                let changes = vec![TableChange::RebuildIndexes(Some(index))];
                 let request =
                     CatalogRequest::Update { name: table, changes, call: CallIdentity::new(self.rng.u128(..), 1) };
                 start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)

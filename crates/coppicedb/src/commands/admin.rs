@@ -77,6 +77,22 @@ pub enum AdminCommand {
     /// Compare the checksums of each group's replicas; exits with 1 unless all are equal
     #[command(after_help = "Example:\n  coppice admin check-replicas --json")]
     CheckReplicas,
+    /// Compare a secondary index with its table, also under traffic; exits with 1 if they differ
+    #[command(after_help = "Example:\n  coppice admin check-index inventory offers")]
+    CheckIndex {
+        /// Name of the table
+        table: String,
+        /// Name of the index
+        index: String,
+    },
+    /// Discard the entries of a secondary index and backfill it; it cannot be read until that has ended
+    #[command(after_help = "Example:\n  coppice admin rebuild-index inventory offers")]
+    RebuildIndex {
+        /// Name of the table
+        table: String,
+        /// Name of the index
+        index: String,
+    },
 }
 
 pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Result<()> {
@@ -103,6 +119,8 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
                 zone_outage_seconds: zone_outage_timeout,
             })
         }
+        AdminCommand::CheckIndex { table, index } => return super::check_index::check_index(options, table, index),
+        AdminCommand::RebuildIndex { table, index } => AdminRequest::RebuildIndex { table, index },
         AdminCommand::CheckReplicas => {
             let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
             ensure!(check.is_consistent, "not every group was found consistent");

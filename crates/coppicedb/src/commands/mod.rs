@@ -2,6 +2,7 @@
 
 mod admin;
 mod backup;
+mod check_index;
 mod cluster;
 mod demo;
 pub mod init;

@@ -5,7 +5,7 @@ mod tree;
 
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
-use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
+use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, IndexStatus, KeyRate, NodeStatus, ReplicaCheck};
 use coppicedb_protocol::{GroupId, NodeId, NodeState};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
@@ -104,6 +104,24 @@ fn format_unhealthy_groups(status: &ClusterStatus) -> String {
         .collect()
 }
 
+fn format_indexes(indexes: &[IndexStatus]) -> String {
+    if indexes.is_empty() {
+        return String::new();
+    }
+    let rows = indexes.iter().map(|index| {
+        let format_progress = |fraction: f64| format!("backfilling, {:.0}%", (100.0 * fraction).floor());
+        [
+            index.table.clone(),
+            index.name.clone(),
+            index.backfill_progress.map_or("active".into(), format_progress),
+            format!("{} ms", index.lag_ms),
+            format_size(index.backlog_bytes),
+            index.hidden_table.clone(),
+        ]
+    });
+    format!("\n{}\n", format_table(["TABLE", "INDEX", "STATE", "LAG", "BACKLOG", "STORED AS"], rows))
+}
+
 pub fn format_status(status: &ClusterStatus) -> String {
     let mut text = format!(
         "Cluster {}: {} of {} nodes up, {}, {}, {}, {}\n\
@@ -141,6 +159,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     });
     text += &format_table(header, rows);
     text += "\n";
+    text += &format_indexes(&status.indexes);
     text += &format_unhealthy_groups(status);
     text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
     let unsynchronized_ids: Vec<_> =

@@ -1,9 +1,14 @@
-//! A shard as the tasks of feeds see it.
+//! A shard as the tasks of feeds see it, and the steps of `coppice admin check-index`.
 
 use super::backend::NodeBackend;
 use coppicedb_api::Backend;
-use coppicedb_feed::{FeedClient, FeedHost};
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId};
+use coppicedb_controller::AdminError;
+use coppicedb_feed::{FeedClient, FeedHost, IndexCheck};
+use coppicedb_model::{Key, TableId};
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, ClientResult, ClusterMap, NodeId,
+};
+use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
 impl FeedClient for NodeBackend {
@@ -24,4 +29,79 @@ impl FeedHost for NodeBackend {
     fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> {
         tokio::time::sleep(duration)
     }
+}
+
+/// Asks for the check of one page. `cursor` is that of the previous step.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(tag = "operation", rename = "check_index")]
+pub struct IndexCheckRequest {
+    pub table: String,
+    pub index: String,
+    pub cursor: Option<String>,
+}
+
+/// The result of one or more steps.
+#[derive(Default, Serialize, Deserialize)]
+pub struct IndexCheckReport {
+    pub item_count: u64,
+    pub entry_count: u64,
+    /// The items and entries that changed too often to be compared.
+    pub skipped_count: u64,
+    pub differences: Vec<IndexDifference>,
+    /// `None` after the last step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct IndexDifference {
+    /// `missing`, `extra` or `outdated`.
+    pub kind: String,
+    /// The primary key of the item, in DynamoDB JSON.
+    pub key: serde_json::Value,
+}
+
+pub async fn check_index_page(
+    backend: &NodeBackend,
+    request: IndexCheckRequest,
+) -> Result<IndexCheckReport, AdminError> {
+    let IndexCheckRequest { table: table_name, index: index_name, cursor } = request;
+    let table =
+        match backend.execute(ClientRequest::Catalog(CatalogRequest::Describe { name: table_name.clone() })).await {
+            Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) if !table.is_deleting => table,
+            Ok(_) => return Err(AdminError::NotFound(format!("there is no table {table_name}"))),
+            Err(error) => return Err(AdminError::Unavailable(error.to_string())),
+        };
+    let index = table.settings.find_index(&index_name);
+    let index = index.ok_or_else(|| AdminError::NotFound(format!("table {table_name} has no index {index_name}")))?;
+    if index.is_backfilling {
+        return Err(AdminError::Refused(format!("index {index_name} is still being backfilled")));
+    }
+    let check = IndexCheck { client: backend, table: &table, index };
+    let cursor_prefix = format!("{}-", index.feed_id.0);
+    let parse_cursor = |cursor: String| {
+        let key = Key::copy_from_slice(&hex::decode(cursor.strip_prefix(&cursor_prefix)?).ok()?);
+        let is_inside = |table_id: &TableId| table_id.get_range().contains(&key);
+        [table.id, index.feed_id].iter().any(is_inside).then_some(key)
+    };
+    let start_key = cursor.map_or(Some(check.get_first_key()), parse_cursor);
+    let start_key = start_key
+        .ok_or_else(|| AdminError::Refused(format!("the cursor is not from the current index {index_name}")))?;
+    let is_table = TableId::from_key(&start_key) == table.id;
+    let page = check.check_page(start_key).await.map_err(|_| {
+        AdminError::Unavailable(format!(
+            "a replica group is unavailable, or index {index_name} is far behind its table"
+        ))
+    })?;
+    let differences = page.differences.into_iter().map(|(kind, key)| IndexDifference {
+        kind: format!("{kind:?}").to_lowercase(),
+        key: serde_json::from_str(&key.to_json()).expect("an item is valid JSON"),
+    });
+    Ok(IndexCheckReport {
+        item_count: if is_table { page.item_count } else { 0 },
+        entry_count: if is_table { 0 } else { page.item_count },
+        skipped_count: page.skipped_count,
+        differences: differences.collect(),
+        cursor: page.next_key.map(|key| format!("{cursor_prefix}{}", hex::encode(&*key))),
+    })
 }

@@ -3,6 +3,7 @@
 //! Each shard counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
 //! constants of the program and never text of a user.
 
+use super::index_metrics::list_index_metrics;
 use super::shared::{ShardState, SharedState};
 use super::waits::list_wait_metrics;
 use coppicedb_api::Operation;
@@ -18,7 +19,8 @@ use std::{
 };
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 12] = [
+const MAXIMUM_SUFFIXES: [&str; 13] = [
+    "_remaining_percent",
     "clock_unsynchronized",
     "_stall_milliseconds_total",
     "cpu_queue_milliseconds_total",
@@ -164,6 +166,7 @@ pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, co
     let mut writer = MetricsWriter::default();
     write_request_metrics(&mut writer, shared.get_shard(shard_index), node);
     write_node_metrics(&mut writer, &node.get_metrics());
+    writer.write_values(&list_index_metrics(node));
     let transport = &core.transport;
     let has_replica = !node.get_replica_host().list_groups().is_empty();
     writer.write_values(&[

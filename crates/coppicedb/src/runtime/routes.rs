@@ -4,6 +4,7 @@
 //! table name, key or item. The console's files are constants. Every other route is authenticated.
 
 use super::backup::BackupHost;
+use super::feeds::{IndexCheckRequest, check_index_page};
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
 use crate::report::StatusWithBackup;
@@ -23,6 +24,7 @@ const STOPPING_MESSAGE: &str = "the node is stopping";
 enum OperatorRequest {
     Admin(AdminRequest),
     Backup(BackupRequest),
+    IndexCheck(IndexCheckRequest),
 }
 
 pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, request: OtherRequest<'_>) -> OtherResponse {
@@ -97,6 +99,7 @@ fn check_permissions(permissions: &Permissions, request: &OperatorRequest, opera
     match request {
         OperatorRequest::Admin(AdminRequest::Health | AdminRequest::Time) => Ok(()),
         OperatorRequest::Admin(request) if let Some(name) = request.get_table_name() => permissions.require_table(name),
+        OperatorRequest::IndexCheck(request) => permissions.require_table(&request.table),
         _ => permissions.require_all_tables(operation),
     }
 }
@@ -112,6 +115,7 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
             Some(table.clone())
         }
         OperatorRequest::Backup(_) => Some(String::new()),
+        OperatorRequest::IndexCheck(_) => None,
     }
 }
 
@@ -122,6 +126,10 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
                 create_json_response(200, &StatusWithBackup { cluster, backup: backup.fetch_status().await })
             }
             result => create_admin_response(result),
+        },
+        OperatorRequest::IndexCheck(request) => match check_index_page(backup.0, request).await {
+            Ok(report) => create_json_response(200, &report),
+            Err(error) => create_admin_response(Err(error)),
         },
         OperatorRequest::Backup(request) => match coppicedb_backup::execute_request(backup, request).await {
             Ok(response) => create_json_response(200, &response),
@@ -178,10 +186,13 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(Operator
     anyhow::ensure!(is_within_limit, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
     let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
+    let is_index_check = operation == "check_index";
     fields.insert("operation".into(), operation.into());
     let token_digest = fields.remove("init_token").as_ref().and_then(Value::as_str).map(InitTokenDigest::from_token);
     let request = if is_backup_request {
         OperatorRequest::Backup(serde_json::from_value(fields.into())?)
+    } else if is_index_check {
+        OperatorRequest::IndexCheck(serde_json::from_value(fields.into())?)
     } else {
         OperatorRequest::Admin(serde_json::from_value(fields.into())?)
     };

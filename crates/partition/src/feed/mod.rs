@@ -10,7 +10,9 @@ pub(crate) use queue::build_queue_range;
 
 use crate::layout::RecordKind;
 use coppicedb_model::{Key, TableId};
-use coppicedb_protocol::{ClusterMap, GroupStore, LeaderContext, MonotonicTime, Timestamp, Watermarks};
+use coppicedb_protocol::{
+    ClusterMap, FeedBacklog, FeedWrites, GroupStore, LeaderContext, MonotonicTime, Timestamp, Watermarks,
+};
 use queue::FeedQueue;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -33,6 +35,8 @@ pub(crate) struct Feeds {
     feed_version: u64,
     /// At least the sequence of every change that an earlier owner of the group's keys has queued.
     arrival_sequence: Timestamp,
+    /// The sequence of the latest record or mark.
+    latest_sequence: Timestamp,
     queues: BTreeMap<TableId, FeedQueue>,
     tombstones: BTreeMap<TableId, Tombstones>,
     watermarks: BTreeMap<TableId, Watermarks>,
@@ -47,6 +51,7 @@ impl Feeds {
         Self {
             feed_version: RecordKind::FeedVersion.load_records(store).pop().unwrap_or(0),
             arrival_sequence: RecordKind::FeedArrival.load_records(store).pop().unwrap_or_default(),
+            latest_sequence: Timestamp::default(),
             queues: FeedQueue::load_all(store),
             tombstones: Tombstones::load_all(store),
             watermarks: BTreeMap::new(),
@@ -72,17 +77,37 @@ impl Feeds {
         self.queues.get_mut(&feed_id)
     }
 
-    pub(crate) fn open_queue(&mut self, feed_id: TableId) -> &mut FeedQueue {
-        self.queues.entry(feed_id).or_insert_with(|| FeedQueue::new(feed_id))
+    /// `sequence` must be above that of every earlier record.
+    pub(crate) fn enqueue_writes(
+        &mut self,
+        store: &mut dyn GroupStore,
+        feed_id: TableId,
+        sequence: Timestamp,
+        writes: &FeedWrites,
+    ) {
+        self.observe_sequence(sequence);
+        if !writes.is_empty() {
+            self.queues
+                .entry(feed_id)
+                .or_insert_with(|| FeedQueue::new(feed_id))
+                .append_record(store, sequence, writes);
+        }
+    }
+
+    pub(crate) fn observe_sequence(&mut self, sequence: Timestamp) {
+        self.latest_sequence = sequence;
+    }
+
+    pub(crate) fn list_backlogs(&self) -> Vec<FeedBacklog> {
+        let backlogs = self.queues.iter().filter_map(|(&feed_id, queue)| {
+            let lag = Duration::from_nanos(self.latest_sequence.0.saturating_sub(queue.get_head()?.0));
+            Some(FeedBacklog { feed_id, size_bytes: queue.get_size_bytes(), lag_ms: lag.as_millis() as u64 })
+        });
+        backlogs.collect()
     }
 
     pub(crate) fn open_tombstones(&mut self, feed_id: TableId) -> &mut Tombstones {
         self.tombstones.entry(feed_id).or_insert_with(|| Tombstones::new(feed_id, Timestamp::default()))
-    }
-
-    /// Returns the feeds whose queues can have records.
-    pub(crate) fn iterate_pending_feeds(&self) -> impl Iterator<Item = TableId> {
-        self.queues.iter().filter(|(_, queue)| queue.get_head().is_some()).map(|(&feed_id, _)| feed_id)
     }
 
     /// See [`coppicedb_protocol::FeedMark::queue_heads`].

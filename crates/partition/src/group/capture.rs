@@ -5,8 +5,8 @@ use crate::change_log::ArchiveSettings;
 use crate::migration::MigrationSource;
 use coppicedb_model::{Change, Item, Key, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, FeedWrites, GroupError, LeaderContext, Limit,
-    Overload, Prepare, Timestamp, Vote,
+    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, GroupError, LeaderContext, Limit, Overload,
+    Prepare, Timestamp, Vote,
 };
 
 /// Backfills and loads can fill this fraction of a feed's queue. The rest is for clients' writes.
@@ -66,7 +66,7 @@ impl Group {
             let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), attempt);
             for feed in iterate_feeds().filter(|feed| feed.get_end_sequence().is_none()) {
                 let writes = feed.derive_writes(&table.key_schema, origin, key, old_item, result);
-                self.enqueue_feed_writes(context, feed.id, sequence, &writes);
+                self.feeds.enqueue_writes(context.store, feed.id, sequence, &writes);
             }
         }
     }
@@ -80,18 +80,6 @@ impl Group {
     ) -> ChangeOrigin {
         let unix_ms = context.clock.get_wall_time().as_millis() as u64;
         ChangeOrigin { group_id: self.id, sequence, timestamp, attempt, unix_ms }
-    }
-
-    pub(crate) fn enqueue_feed_writes(
-        &mut self,
-        context: &mut LeaderContext<'_>,
-        feed_id: TableId,
-        sequence: Timestamp,
-        writes: &FeedWrites,
-    ) {
-        if !writes.is_empty() {
-            self.feeds.open_queue(feed_id).append_record(context.store, sequence, writes);
-        }
     }
 
     /// Refuses a write or a prepare of `key` while a feed of its table is too far behind.

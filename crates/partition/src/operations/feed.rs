@@ -151,7 +151,7 @@ impl<'a> FeedExecutor<'a> {
         let origin = self.group.build_origin(context, sequence, sequence, None);
         let schema = &map.tables[&table_id].key_schema;
         let writes = items.iter().flat_map(|(key, item)| feed.derive_writes(schema, origin, key, None, Some(item)));
-        self.group.enqueue_feed_writes(context, feed_id, sequence, &writes.collect());
+        self.group.feeds.enqueue_writes(context.store, feed_id, sequence, &writes.collect());
         let size_bytes = items.iter().map(|(key, item)| (key.len() + item.as_bytes().len()) as u64).sum();
         Ok(FeedResponse::Backfilled { next_key, size_bytes })
     }
@@ -160,6 +160,7 @@ impl<'a> FeedExecutor<'a> {
         let Group { feeds, state, intents, migrations, migrated_ranges, .. } = &mut *self.group;
         let map = context.map;
         let sequence = state.issue_timestamp(context);
+        feeds.observe_sequence(sequence);
         let captured_intents = intents.iter().filter(|intent| map.feeds.is_captured_key(&intent.record.key));
         let closed = captured_intents.filter_map(|intent| intent.record.get_resolved_bound()).fold(sequence, Ord::min);
         // An intent can move from a group that this round has not marked yet to one that it has.

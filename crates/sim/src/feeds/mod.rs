@@ -8,7 +8,7 @@ mod reader;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_feed::{FeedConfig, FeedHost};
+use coppicedb_feed::{FeedConfig, FeedHost, IndexCheck};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType, TableId};
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, SplitLimits, StreamRecord,
@@ -105,11 +105,28 @@ impl FeedCheck {
                     0 => break,
                     1 if is_stream => break self.end_stream(&mut feed).await?,
                     2..=5 if is_stream => self.reshard_stream(&mut feed).await?,
+                    6..=11 if !is_stream => self.check_index_page(&feed.reader).await?,
                     _ => drop(feed.reader.scan_feed(&self.host).await?),
                 }
             }
             self.delete_feed(&feed.reader).await?;
         }
+    }
+
+    /// Requires that the check of an operator finds no difference in the first page of the table or of the index.
+    async fn check_index_page(&self, reader: &FeedReader) -> Result<()> {
+        let map = self.host.get_map();
+        let Some(table) = map.tables.get(&reader.definition.table_id) else { return Ok(()) };
+        let index =
+            table.settings.indexes.iter().find(|index| index.feed_id == reader.feed_id && !index.is_backfilling);
+        let Some(index) = index else { return Ok(()) };
+        let table_id = if self.simulation.fork_rng().bool() { table.id } else { index.feed_id };
+        if let Ok(page) = (IndexCheck { client: &self.host, table, index }).check_page(table_id.get_range().start).await
+        {
+            self.simulation.count_branch("index page checked");
+            ensure!(page.differences.is_empty(), "feed_id={} has differences={:?}", index.feed_id.0, page.differences);
+        }
+        Ok(())
     }
 
     async fn scan_table(&self, table_id: TableId) -> Result<Items> {
@@ -277,7 +294,7 @@ impl FeedCheck {
         let has_queue = || {
             let world = self.simulation.get_world();
             let mut leaders = world.iterate_shards().flat_map(|(_, node)| node.iterate_partition_leaders());
-            leaders.any(|(_, _, leader)| leader.iterate_feed_queues().next().is_some())
+            leaders.any(|(_, _, leader)| !leader.list_feed_backlogs().is_empty())
         };
         while has_queue() {
             self.simulation.sleep_for(POLL_INTERVAL).await;

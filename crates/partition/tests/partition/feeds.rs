@@ -1,0 +1,244 @@
+//! The queues, marks, floors and waits of feeds.
+
+use crate::harness::{Cluster, OTHER, ROOT, TABLE, create_key, create_ledger_key, create_put};
+use coppicedb_model::*;
+use coppicedb_partition::PartitionConfig;
+use coppicedb_protocol::*;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+const FEED: TableId = TableId(2);
+const FEED_VERSION: u64 = 2;
+
+fn add_feed(cluster: &mut Cluster, schema: FeedSchema, end: Option<FeedBarrier>) {
+    let map = &mut cluster.map;
+    let table = TableRecord { id: FEED, name: format_feed_table_name(FEED), ..(*map.tables[&TABLE]).clone() };
+    map.tables.insert(FEED, Arc::new(table));
+    let definition = FeedDefinition { table_id: TABLE, name: "by_gold".into(), schema, parent_id: None };
+    let start = FeedBarrier { feed_version: FEED_VERSION, sequence: Some(Timestamp(1)) };
+    map.feeds
+        .set_feed(FEED, Some(Arc::new(FeedRecord { id: FEED, definition, start, end, unfilled_ranges: Vec::new() })));
+    (map.version, map.feeds.version, map.next_table_id) = (FEED_VERSION, FEED_VERSION, TableId(FEED.0 + 1));
+}
+
+fn add_index(mut cluster: Cluster) -> Cluster {
+    let hash_attributes = vec![KeyAttribute { name: "gold".into(), key_type: KeyType::Number }];
+    let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+    add_feed(&mut cluster, FeedSchema::Index(schema), None);
+    cluster
+}
+
+fn add_stream(end: Option<FeedBarrier>) -> Cluster {
+    let mut cluster = Cluster::new();
+    let schema =
+        StreamSchema { shard_count: 1, is_sharded_by_hash_key: false, has_old_image: true, has_new_image: true };
+    add_feed(&mut cluster, FeedSchema::Stream(schema), end);
+    cluster
+}
+
+fn submit_feed_request(cluster: &mut Cluster, group_id: GroupId, request: FeedRequest) -> RequestId {
+    cluster.submit_request(group_id, GroupRequest::Feed(Box::new(request)))
+}
+
+fn take_response(cluster: &mut Cluster, request_id: RequestId) -> Option<FeedResponse> {
+    cluster.take_reply(request_id).map(|reply| match reply {
+        Ok(GroupResponse::Feed(response)) => *response,
+        reply => panic!("reply={reply:?}"),
+    })
+}
+
+fn call_group(cluster: &mut Cluster, group_id: GroupId, request: FeedRequest) -> FeedResponse {
+    let request_id = submit_feed_request(cluster, group_id, request);
+    take_response(cluster, request_id).expect("the request waits")
+}
+
+fn mark_group(
+    cluster: &mut Cluster,
+    group_id: GroupId,
+    previous_sequence: Timestamp,
+    delivered: Timestamp,
+) -> FeedMark {
+    let watermarks = BTreeMap::from([(FEED, Watermarks { delivered, ..Watermarks::default() })]);
+    match call_group(cluster, group_id, FeedRequest::Mark { rank: 0, previous_sequence, watermarks }) {
+        FeedResponse::Mark(mark) => mark,
+        response => panic!("response={response:?}"),
+    }
+}
+
+fn read_queue(cluster: &mut Cluster) -> Vec<(Timestamp, FeedWrites)> {
+    let request = FeedRequest::ReadQueue { feed_id: FEED, after: Timestamp(0), through: Timestamp(u64::MAX) };
+    match call_group(cluster, ROOT, request) {
+        FeedResponse::Batch(batch) => batch.records,
+        response => panic!("response={response:?}"),
+    }
+}
+
+fn acknowledge_queue(cluster: &mut Cluster) {
+    let sequences = read_queue(cluster).into_iter().map(|(sequence, _)| sequence).collect();
+    call_group(cluster, ROOT, FeedRequest::AcknowledgeQueue { feed_id: FEED, sequences });
+}
+
+fn apply_value(cluster: &mut Cluster, key: &Key, version: u64, payload: Option<&'static [u8]>) {
+    let value = FeedValue { version: Timestamp(version), payload: payload.map(Into::into) };
+    call_group(cluster, cluster.find_owner(key), FeedRequest::Apply(vec![(key.clone(), value)]));
+}
+
+fn migrate_key(cluster: &mut Cluster, key: &Key) {
+    cluster.start_migration(key);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.find_owner(key), OTHER);
+}
+
+fn submit_delivery_wait(cluster: &mut Cluster, key: &Key) -> RequestId {
+    let request = FeedRequest::AwaitDelivery { feed_id: FEED, range: KeyRange::from_key(key) };
+    submit_feed_request(cluster, cluster.find_owner(key), request)
+}
+
+#[test]
+fn test_committed_put_queues_the_removal_of_its_old_entry() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    cluster.write_item(create_put(&key, 1));
+    cluster.write_item(create_put(&key, 1));
+    let attempt = cluster.prepare_write(create_put(&key, 2));
+    cluster.commit_key(attempt, &key);
+    cluster.fail_over(ROOT);
+    let [(_, first), (_, second)] = &read_queue(cluster)[..] else { panic!("each change must have one record") };
+    assert_eq!((second.len(), &second[0]), (2, &(first[0].0.clone(), None)));
+}
+
+#[test]
+fn test_feed_reply_waits_for_every_earlier_write() {
+    let cluster = &mut add_index(Cluster::new());
+    cluster.write_item(create_put(&create_key("player", 0), 1));
+    let write_barrier = cluster.last_reply_barrier;
+    read_queue(cluster);
+    assert!(cluster.last_reply_barrier.index >= write_barrier.index && write_barrier.index > 0);
+}
+
+#[test]
+fn test_late_value_does_not_recreate_a_purged_entry() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), build_key(FEED, b"entry", &[]));
+    apply_value(cluster, &key, 20, None);
+    apply_value(cluster, &key, 10, Some(b"late"));
+    assert_eq!(cluster.read_item(&key).map(|item| FeedValue::from_item(&item).payload), Some(None));
+    mark_group(cluster, ROOT, Timestamp(0), Timestamp(20));
+    cluster.advance_time(3 * PartitionConfig::default().tombstone_delay);
+    migrate_key(cluster, &key);
+    cluster.fail_over(OTHER);
+    apply_value(cluster, &key, 10, Some(b"late"));
+    assert_eq!(cluster.read_item(&key), None);
+}
+
+#[test]
+fn test_later_owner_with_an_older_map_serves_no_write() {
+    for is_migrated in [false, true] {
+        let (old_map, key) = (Cluster::new().map, create_key("player", 0));
+        let cluster = &mut add_index(Cluster::new());
+        cluster.write_item(create_put(&key, 1));
+        if is_migrated {
+            migrate_key(cluster, &key);
+        }
+        cluster.map = old_map;
+        cluster.fail_over(cluster.find_owner(&key));
+        let request_id = cluster.submit_write(create_put(&key, 2));
+        assert_eq!(cluster.take_reply(request_id), Some(Err(GroupError::NotReady)), "is_migrated={is_migrated}");
+    }
+}
+
+#[test]
+fn test_feed_mark_stays_below_an_intent_throughout_its_migration() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    let previous_sequence = mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence;
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_put(&key, 1));
+    let Some(Vote::Yes(vote)) = cluster.take_vote(request_id) else { panic!("the prepare has no yes vote") };
+    cluster.start_migration(&key);
+    for step_index in 0..100 {
+        assert!(mark_group(cluster, ROOT, previous_sequence, Timestamp(0)).closed < vote, "step_index={step_index}");
+        if cluster.deliver_call().is_none() {
+            cluster.advance_time(Duration::from_millis(10));
+        }
+    }
+    let sequence = mark_group(cluster, ROOT, previous_sequence, Timestamp(0)).sequence;
+    assert!(mark_group(cluster, ROOT, sequence, Timestamp(0)).closed > vote);
+}
+
+#[test]
+fn test_feed_mark_reports_the_map_version_of_a_seal() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    cluster.write_item(create_put(&key, 1));
+    cluster.map.version = 9;
+    cluster.start_migration(&key);
+    while cluster.call_leader(ROOT, |leader, _| leader.list_owned_ranges().iter().any(|range| range.contains(&key))) {
+        cluster.deliver_call();
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    cluster.map.version = FEED_VERSION;
+    cluster.fail_over(ROOT);
+    assert_eq!(mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).map_version, 9);
+}
+
+#[test]
+fn test_backlog_refuses_only_new_writes_to_its_table() {
+    let cluster =
+        &mut add_index(Cluster::with_config(PartitionConfig { max_feed_queue_bytes: 10, ..Default::default() }));
+    let [first_key, second_key] = [0, 1].map(|sort_key| create_key("player", sort_key));
+    let attempt = cluster.prepare_write(create_put(&first_key, 1));
+    cluster.write_item(create_put(&second_key, 1));
+    let later_attempt = cluster.issue_attempt_id();
+    let write = create_put(&second_key, 2);
+    for request_id in [cluster.submit_write(write.clone()), cluster.submit_prepare(later_attempt, write.clone())] {
+        let reply = cluster.take_reply(request_id);
+        assert!(matches!(reply, Some(Err(GroupError::Overloaded(Overload { feed_id: Some(FEED), .. })))), "{reply:?}");
+    }
+    cluster.commit_key(attempt, &first_key);
+    apply_value(cluster, &build_key(FEED, b"entry", &[]), 1, Some(b"entry"));
+    cluster.write_item(create_put(&create_ledger_key("another table"), 1));
+    acknowledge_queue(cluster);
+    cluster.write_item(write);
+}
+
+#[test]
+fn test_local_read_waits_for_an_earlier_intent_and_its_delivery() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    let attempt = cluster.prepare_write(create_put(&key, 1));
+    let request_id = submit_delivery_wait(cluster, &key);
+    assert_eq!(take_response(cluster, request_id), None);
+    cluster.commit_key(attempt, &key);
+    assert_eq!(take_response(cluster, request_id), None);
+    acknowledge_queue(cluster);
+    assert_eq!(take_response(cluster, request_id), Some(FeedResponse::Delivery(Some(get_next_key(&key)))));
+}
+
+#[test]
+fn test_local_read_is_not_confirmed_while_an_earlier_owner_can_have_records() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    cluster.write_item(create_put(&key, 1));
+    migrate_key(cluster, &key);
+    cluster.fail_over(OTHER);
+    let request_id = submit_delivery_wait(cluster, &key);
+    assert_eq!(take_response(cluster, request_id), Some(FeedResponse::Delivery(None)));
+    let delivered = cluster.issue_attempt_id().time;
+    mark_group(cluster, OTHER, Timestamp(0), delivered);
+    let request_id = submit_delivery_wait(cluster, &key);
+    assert_eq!(take_response(cluster, request_id), Some(FeedResponse::Delivery(Some(get_next_key(&key)))));
+}
+
+#[test]
+fn test_change_after_the_end_of_a_stream_has_a_higher_sequence() {
+    let end_sequence = Timestamp(u64::MAX / 2);
+    let cluster = &mut add_stream(Some(FeedBarrier { feed_version: FEED_VERSION, sequence: Some(end_sequence) }));
+    cluster.write_item(create_put(&create_key("player", 0), 1));
+    assert!(mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence > end_sequence);
+    assert_eq!(read_queue(cluster), []);
+}
+
+#[test]
+fn test_put_follows_no_prepared_put_on_a_table_with_a_stream() {
+    let (cluster, key) = (&mut add_stream(None), create_key("player", 0));
+    let holder = cluster.prepare_write(create_put(&key, 1));
+    let other_votes = GroupRequest::OtherVotes { attempt: holder, keys: [key.clone()].into(), timestamp: Timestamp(1) };
+    cluster.execute_request(ROOT, other_votes).unwrap();
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_put(&key, 2));
+    assert_eq!(cluster.take_vote(request_id), None);
+}
