@@ -1,8 +1,10 @@
 //! Measures the CPU that one node's storage spends on each write, with its log and checkpoint threads and compaction.
 //!
 //! It loads the keys in random order, then offers writes and reads at a fixed rate and checks every value read.
+//! Afterwards it reads random keys and players from the engine alone.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -10,7 +12,10 @@ use std::{fs, thread};
 use bytes::Bytes;
 use clap::Parser;
 use coppicedb_model::{Direction, Key, KeyRange, TableId, build_key};
-use coppicedb_storage::{CheckpointJob, LogJob, Opened, SpaceId, Storage, StorageConfig, StorageEvent};
+use coppicedb_rocksdb::{EngineKind, TableIo};
+use coppicedb_storage::{
+    CheckpointJob, Engine, LogJob, Opened, ReadAhead, SpaceId, Storage, StorageConfig, StorageEvent,
+};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -21,6 +26,8 @@ const GROUP_COUNT: usize = 12;
 const WRITES_PER_TURN: u64 = 64;
 /// Writes after which a small sequential record expires.
 const RECORD_LIFETIME: u64 = 1_000_000;
+/// The keys of one read of the engine.
+const COLD_BATCH_KEY_COUNT: usize = 4;
 
 #[derive(Parser)]
 struct Arguments {
@@ -43,10 +50,20 @@ struct Arguments {
     /// Overrides the size of the item cache.
     #[arg(long)]
     cache_mib: Option<u64>,
+    /// Uses `coppicedb-store` in place of RocksDB.
+    #[arg(long)]
+    native_store: bool,
+    /// Reads and writes tables past the page cache.
+    #[arg(long)]
+    direct_io: bool,
+    /// Point reads of the engine at the end. One read of a player follows for every 20 of them.
+    #[arg(long, default_value_t = 40_000)]
+    cold_read_count: usize,
 }
 
 struct Node {
     storage: Storage,
+    engine: Arc<dyn Engine>,
     log_jobs: Sender<LogJob>,
     checkpoint_jobs: Sender<CheckpointJob>,
     events: Receiver<StorageEvent>,
@@ -61,20 +78,29 @@ struct Node {
 }
 
 fn spawn_worker<Job: Send + 'static>(
+    name: &str,
     events: Sender<StorageEvent>,
     mut run: impl FnMut(Job) -> StorageEvent + Send + 'static,
 ) -> Sender<Job> {
     let (sender, jobs) = channel();
-    thread::spawn(move || {
+    let run_jobs = move || {
         jobs.into_iter().for_each(|job| events.send(run(job)).unwrap());
         drop(run);
-    });
+    };
+    thread::Builder::new().name(name.into()).spawn(run_jobs).unwrap();
     sender
 }
 
 fn get_cpu_seconds(clock: ClockId) -> f64 {
     let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+fn read_thread_cpu_seconds(name: &str) -> f64 {
+    let mut paths = fs::read_dir("/proc/self/task").unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| fs::read_to_string(path.join("comm")).is_ok_and(|other| other.trim() == name));
+    let statistics = fs::read_to_string(path.unwrap().join("schedstat")).unwrap();
+    statistics.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9
 }
 
 fn read_process_counter(file_name: &str, counter: &str) -> f64 {
@@ -86,7 +112,7 @@ fn read_process_counter(file_name: &str, counter: &str) -> f64 {
 fn locate_key(key_index: usize) -> (SpaceId, Key) {
     let player = key_index / ITEMS_PER_PLAYER;
     let key = build_key(TableId(1), &(player as u128).to_be_bytes(), &(key_index as u64).to_be_bytes());
-    (SpaceId((player % GROUP_COUNT * 8) as u64), key)
+    (SpaceId((player % GROUP_COUNT * 256) as u64), key)
 }
 
 impl Node {
@@ -144,6 +170,41 @@ impl Node {
         self.scan_time += start.elapsed();
     }
 
+    /// Returns the CPU microseconds for each key of batched point reads of the engine, and for each player's range.
+    fn measure_cold_reads(&mut self, read_count: usize) -> (f64, f64) {
+        let checkpoint_count = self.storage.get_statistics().checkpoint_count;
+        self.storage.request_checkpoint();
+        while self.storage.get_statistics().checkpoint_count == checkpoint_count {
+            self.wait_for_compaction();
+        }
+        let start_seconds = get_cpu_seconds(ClockId::ThreadCPUTime);
+        for _ in 0..read_count / COLD_BATCH_KEY_COUNT {
+            let key_indexes = [(); COLD_BATCH_KEY_COUNT].map(|()| self.rng.usize(..self.versions.len()));
+            let keys = key_indexes.map(locate_key);
+            let values = self.engine.get_values(&keys.each_ref().map(|(space, key)| (*space, &key[..])));
+            assert!(values.into_iter().eq(key_indexes.map(|index| Ok(Some(self.get_expected_value(index))))));
+        }
+        let middle_seconds = get_cpu_seconds(ClockId::ThreadCPUTime);
+        let range_count = read_count / 20;
+        for _ in 0..range_count {
+            let first_index = self.rng.usize(..self.versions.len() / ITEMS_PER_PLAYER) * ITEMS_PER_PLAYER;
+            let (space, key) = locate_key(first_index);
+            let range = KeyRange::from_prefix(&key[..key.len() - 8]);
+            let mut key_indexes = first_index..first_index + ITEMS_PER_PLAYER;
+            let mut visit = |_: &[u8], value: &[u8]| {
+                assert_eq!(value.len(), self.get_expected_value(key_indexes.next().unwrap()).len());
+                true
+            };
+            let size = ReadAhead { max_bytes: 1 << 20, may_pause: false };
+            if self.engine.read_range(space, &range, size, &mut visit).is_none() {
+                self.engine.scan_step(space, &range, Direction::Forward, 1 << 20, &mut visit).unwrap();
+            }
+            assert!(key_indexes.is_empty());
+        }
+        let range_seconds = get_cpu_seconds(ClockId::ThreadCPUTime) - middle_seconds;
+        ((middle_seconds - start_seconds) * 1e6 / read_count as f64, range_seconds * 1e6 / range_count as f64)
+    }
+
     fn finish_turn(&mut self) {
         self.events.try_iter().for_each(|event| self.storage.handle_event(event));
         if self.last_tick.elapsed() > Duration::from_millis(100) {
@@ -182,14 +243,16 @@ fn open_node(arguments: &Arguments) -> Node {
     fs::create_dir(&arguments.data_directory).expect("data_directory must not exist");
     let budget_bytes = arguments.memory_mib << 20;
     let runtime_directory = coppicedb_rocksdb::get_default_runtime_directory();
-    let disk = coppicedb_rocksdb::open_disk(
+    let disk = coppicedb_rocksdb::open_disk_with_engine(
+        if arguments.native_store { EngineKind::Native } else { EngineKind::RocksDb },
         &arguments.data_directory,
         &runtime_directory,
         budget_bytes,
-        coppicedb_rocksdb::TableIo::Buffered,
+        if arguments.direct_io { TableIo::Direct } else { TableIo::Buffered },
         Default::default(),
     )
     .unwrap();
+    let engine = Arc::clone(&disk.engine);
     let mut config = StorageConfig::from_memory_budget(budget_bytes);
     config.cache_bytes = arguments.cache_mib.map_or(config.cache_bytes, |mib| mib << 20);
     let Opened { mut storage, mut log_worker, mut checkpoint_worker, .. } = Storage::open(disk, config).unwrap();
@@ -198,8 +261,9 @@ fn open_node(arguments: &Arguments) -> Node {
     let mut rng = fastrand::Rng::new();
     Node {
         storage,
-        log_jobs: spawn_worker(event_sender.clone(), move |job| log_worker.run(job)),
-        checkpoint_jobs: spawn_worker(event_sender, move |job| checkpoint_worker.run(job)),
+        engine,
+        log_jobs: spawn_worker("log", event_sender.clone(), move |job| log_worker.run(job)),
+        checkpoint_jobs: spawn_worker("checkpoint", event_sender, move |job| checkpoint_worker.run(job)),
         events,
         last_tick: Instant::now(),
         versions: vec![0; arguments.key_count],
@@ -225,8 +289,11 @@ fn main() {
 
     let read_totals = || {
         let [total, core] = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime].map(|clock| get_cpu_seconds(clock) * 1e6);
-        [total, core, read_process_counter("io", "write_bytes:"), read_process_counter("io", "read_bytes:")]
+        let [log, checkpoint] = ["log", "checkpoint"].map(|name| read_thread_cpu_seconds(name) * 1e6);
+        let [written_bytes, read_bytes] = ["write_bytes:", "read_bytes:"].map(|name| read_process_counter("io", name));
+        [total, core, log, checkpoint, written_bytes, read_bytes]
     };
+    let background_before = node.storage.get_statistics().background;
     let start = Instant::now();
     let totals_before = read_totals();
     let mut turn_times = Vec::new();
@@ -251,7 +318,7 @@ fn main() {
     node.wait_for_compaction();
 
     let totals = read_totals();
-    let [cpu_us, core_us, written_bytes, read_bytes] =
+    let [cpu_us, core_us, log_us, checkpoint_us, written_bytes, read_bytes] =
         std::array::from_fn(|index| (totals[index] - totals_before[index]) / arguments.write_count as f64);
     let statistics = node.storage.get_statistics();
     let divide_us = |time: Duration, count: u64| time.checked_div(count as u32).unwrap_or_default().as_secs_f64() * 1e6;
@@ -269,8 +336,23 @@ fn main() {
         statistics.used_disk_bytes >> 20,
         read_process_counter("status", "VmHWM:") / 1024.0,
     );
+    // All threads other than these three merge, apart from the scrubber.
+    let merge_us = cpu_us - core_us - log_us - checkpoint_us;
+    let [checkpoint_kb, merge_kb] = [
+        statistics.background.checkpoint_written_bytes - background_before.checkpoint_written_bytes,
+        statistics.background.compaction_written_bytes - background_before.compaction_written_bytes,
+    ]
+    .map(|size_bytes| size_bytes as f64 / 1e3 / arguments.write_count as f64);
+    let (cold_get_us, cold_range_us) = node.measure_cold_reads(arguments.cold_read_count);
+    println!(
+        "checkpoint_us={checkpoint_us:.2} checkpoint_us_per_kb={:.2} merge_us={merge_us:.2} merge_us_per_kb={:.2} \
+         merge_kb={merge_kb:.2} sorted_runs={} cold_get_us={cold_get_us:.1} cold_range_us={cold_range_us:.0}",
+        checkpoint_us / checkpoint_kb,
+        merge_us / merge_kb,
+        statistics.background.sorted_run_count,
+    );
     // The workers close the engine once their job channels close, and then close the event channel.
-    drop((node.storage, node.log_jobs, node.checkpoint_jobs));
+    drop((node.storage, node.engine, node.log_jobs, node.checkpoint_jobs));
     node.events.into_iter().for_each(drop);
     fs::remove_dir_all(&arguments.data_directory).unwrap();
 }

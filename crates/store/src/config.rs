@@ -5,7 +5,7 @@
 pub enum Compression {
     /// No block is compressed.
     Never,
-    /// Blocks are compressed while the volume is more than half full.
+    /// Blocks are compressed while the tables take more space than is free.
     #[default]
     WhenHalfFull,
     /// Blocks are compressed on any volume.

@@ -6,6 +6,7 @@
 //! Invariant: the newest table that has an entry for a key, or a range deletion over it, decides that key. A slice has
 //! at least one table, and its tables lie within its range. The slices of a column cover all of that column.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
@@ -15,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::merge::StoreEstimate;
-use crate::table::Table;
 use crate::table::key::get_column_range;
+use crate::table::{Table, TableRecord};
 
 /// The tables over one key or slice, from the newest to the oldest.
 pub(crate) type TableList<'a> = SmallVec<[&'a Table; 24]>;
@@ -32,8 +33,8 @@ pub(crate) struct Slice<T = Table> {
     pub skipped_entry_count: Arc<AtomicU64>,
 }
 
-impl Slice {
-    pub fn new(start: Key, base: Table) -> Self {
+impl<T> Slice<T> {
+    pub fn new(start: Key, base: T) -> Self {
         Self { start, tables: vec![base], skipped_entry_count: Arc::default() }
     }
 
@@ -41,7 +42,7 @@ impl Slice {
         self.start[0]
     }
 
-    pub fn get_deltas(&self) -> &[Table] {
+    pub fn get_deltas(&self) -> &[T] {
         &self.tables[1..]
     }
 }
@@ -100,18 +101,44 @@ impl<T> StoreLayout<T> {
     }
 }
 
-impl StoreLayout {
+impl<T: Borrow<TableRecord>> StoreLayout<T> {
     /// Adds `table` as the newest one.
-    pub fn add_checkpoint_table(&mut self, table: Table) {
+    pub fn add_checkpoint_table(&mut self, table: T) {
         self.change_tables(|checkpoint_tables, _| checkpoint_tables.push(table));
     }
 
     /// Adds `table` as the base of a new slice. It has one column, and its keys follow those of all other slices.
-    pub fn append_base(&mut self, table: Table) {
-        let start = table.get_range().start.clone();
+    pub fn append_base(&mut self, table: T) {
+        let start = table.borrow().range.start.clone();
         self.change_tables(|_, slices| slices.push(Slice::new(start, table)));
     }
 
+    pub(crate) fn get_slice_range(&self, slice_index: usize) -> KeyRange {
+        let slice = &self.slices[slice_index];
+        let next_slice = self.slices.get(slice_index + 1).filter(|next| next.get_column() == slice.get_column());
+        let end = next_slice.map_or_else(|| get_column_range(slice.get_column()).end, |next| next.start.clone());
+        KeyRange { start: slice.start.clone(), end }
+    }
+
+    /// Lets `change` edit the checkpoint tables and the slices. A slice that loses all tables joins a neighbor.
+    pub(crate) fn change_tables(&mut self, change: impl FnOnce(&mut Vec<T>, &mut Vec<Slice<T>>)) {
+        change(&mut self.checkpoint_tables, &mut self.slices);
+        self.estimate = OnceLock::new();
+        self.slices.retain(|slice| !slice.tables.is_empty());
+        for column_slices in self.slices.chunk_by_mut(|left, right| left.get_column() == right.get_column()) {
+            column_slices[0].start = get_column_range(column_slices[0].get_column()).start;
+        }
+        for (index, slice) in self.slices.iter().enumerate() {
+            let range = self.get_slice_range(index);
+            for table in slice.tables.iter().map(T::borrow) {
+                let is_within_slice = range.start <= table.range.start && table.range.end <= range.end;
+                assert!(is_within_slice, "table={table:?} exceeds slice_range={range:?}");
+            }
+        }
+    }
+}
+
+impl StoreLayout {
     /// Returns the table with `table_number`.
     pub fn find_table(&self, table_number: u64) -> Option<&Table> {
         self.iterate_tables().find(|table| table.get_id().number == table_number)
@@ -156,13 +183,6 @@ impl StoreLayout {
         self.estimate.get_or_init(|| StoreEstimate::new(self))
     }
 
-    pub(crate) fn get_slice_range(&self, slice_index: usize) -> KeyRange {
-        let slice = &self.slices[slice_index];
-        let next_slice = self.slices.get(slice_index + 1).filter(|next| next.get_column() == slice.get_column());
-        let end = next_slice.map_or_else(|| get_column_range(slice.get_column()).end, |next| next.start.clone());
-        KeyRange { start: slice.start.clone(), end }
-    }
-
     /// Returns the slice of `table_key`, unless its column has none.
     #[inline]
     pub(crate) fn find_slice(&self, table_key: &Key) -> Option<usize> {
@@ -181,22 +201,5 @@ impl StoreLayout {
     pub(crate) fn list_tables(&self, slice_index: Option<usize>) -> TableList<'_> {
         let slice_tables = slice_index.map_or(&[][..], |index| &self.slices[index].tables);
         self.checkpoint_tables.iter().rev().chain(slice_tables.iter().rev()).collect()
-    }
-
-    /// Lets `change` edit the checkpoint tables and the slices. A slice that loses all tables joins a neighbor.
-    pub(crate) fn change_tables(&mut self, change: impl FnOnce(&mut Vec<Table>, &mut Vec<Slice>)) {
-        change(&mut self.checkpoint_tables, &mut self.slices);
-        self.estimate = OnceLock::new();
-        self.slices.retain(|slice| !slice.tables.is_empty());
-        for column_slices in self.slices.chunk_by_mut(|left, right| left.get_column() == right.get_column()) {
-            column_slices[0].start = get_column_range(column_slices[0].get_column()).start;
-        }
-        for (index, slice) in self.slices.iter().enumerate() {
-            let range = self.get_slice_range(index);
-            for table in &slice.tables {
-                let is_within_slice = range.start <= table.get_range().start && table.get_range().end <= range.end;
-                assert!(is_within_slice, "table={table:?} exceeds slice_range={range:?}");
-            }
-        }
     }
 }

@@ -88,15 +88,13 @@ impl StoreSet {
         conditions.usage.free_bytes = conditions.usage.free_bytes.saturating_sub(reserved_bytes);
         let damaged_stores = self.damage.lock().list_damaged_stores(&contents);
         let is_busy = |store| merges.contains_key(&store) || damaged_stores.contains(&store);
-        let has_long_merge = merges.values().any(|(purpose, _)| *purpose != IoPurpose::CheckpointMerge);
-        let rewrite =
-            || self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !has_long_merge);
+        conditions.has_slice_merge = merges.values().any(|(purpose, _)| *purpose != IoPurpose::CheckpointMerge);
+        let rewrite = || {
+            self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !conditions.has_slice_merge)
+        };
         let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
         let plan = rewrite().or_else(|| choose_merge(layouts, &is_busy, conditions, &self.config))?;
         let MergePlan { store, purpose, .. } = plan;
-        if has_long_merge && purpose != IoPurpose::CheckpointMerge {
-            return None;
-        }
         merges.insert(store, (purpose, plan.estimate_output_bytes()));
         let job = Some((MergeJob::new(plan, &self.config), JobOutputs::new(self, purpose)));
         Some(Merge { stores: Arc::clone(self), store, purpose, job })
@@ -114,7 +112,12 @@ impl StoreSet {
 
     fn read_conditions(&self, is_idle: bool) -> Result<MergeConditions, StoreError> {
         let describe_error = |error| StoreError::Io(format!("cannot read the free disk space: {error}"));
-        Ok(MergeConditions { usage: self.directory.get_usage().map_err(describe_error)?, is_idle })
+        Ok(MergeConditions {
+            used_bytes: self.get_totals().size_bytes,
+            usage: self.directory.get_usage().map_err(describe_error)?,
+            is_idle,
+            has_slice_merge: false,
+        })
     }
 
     /// Returns the merge that replaces a table with discarded blocks or damaged metadata.

@@ -34,13 +34,18 @@ const MAX_BASE_MULTIPLE: u64 = 3;
 pub struct MergeConditions {
     /// The free space excludes what running jobs have reserved.
     pub usage: DiskUsage,
+    /// The size of the shard's tables.
+    pub used_bytes: u64,
     /// Whether clients have not written recently.
     pub is_idle: bool,
+    /// Whether a merge within a slice is running, so that only checkpoint tables may be merged beside it.
+    pub has_slice_merge: bool,
 }
 
 impl MergeConditions {
+    /// The files of other programs count as neither used nor available, since no merge can shrink them.
     fn compute_used_share(&self) -> f64 {
-        1.0 - self.usage.free_bytes as f64 / self.usage.total_bytes.max(1) as f64
+        self.used_bytes as f64 / (self.used_bytes + self.usage.free_bytes).max(1) as f64
     }
 
     fn compute_delta_limit(&self) -> f64 {
@@ -49,12 +54,12 @@ impl MergeConditions {
     }
 
     /// Returns the size of the data blocks at which a base ends.
-    pub fn compute_max_base_bytes(&self, config: &StoreConfig) -> u64 {
+    fn compute_max_base_bytes(&self, config: &StoreConfig) -> u64 {
         config.max_base_bytes.min((self.usage.total_bytes / MIN_BASE_COUNT).max(2 * config.min_delta_bytes))
     }
 
     /// Returns whether the blocks of new bases are compressed.
-    pub fn should_compress(&self, config: &StoreConfig) -> bool {
+    fn should_compress(&self, config: &StoreConfig) -> bool {
         match config.compression {
             Compression::Never => false,
             Compression::WhenHalfFull => self.compute_used_share() > 0.5,
@@ -152,7 +157,7 @@ pub fn choose_merge<'a>(
     for store @ (_, layout) in stores.filter(|(store, _)| !is_busy(*store)) {
         let mut add_candidate = |(urgency, kind)| candidates.push(Candidate { urgency, store, kind });
         policy.find_store_merges(layout).for_each(&mut add_candidate);
-        for (slice_index, slice) in layout.get_slices().iter().enumerate() {
+        for (slice_index, slice) in layout.get_slices().iter().enumerate().filter(|_| !conditions.has_slice_merge) {
             policy.find_slice_merges(layout, slice_index).for_each(&mut add_candidate);
             shares.push((measure_delta_share([slice], config), store, slice_index));
         }

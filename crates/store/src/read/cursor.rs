@@ -163,13 +163,15 @@ impl TableCursor {
         let mut offsets = block.offsets.clone();
         if read_bytes > offsets.end - offsets.start {
             let range = last_bound.map(|bound| self.unread.split_at(bound, self.direction).0.intersect(&self.unread));
-            let extent = self.table.find_extent(range.as_ref().unwrap_or(&self.unread)).unwrap_or(offsets.clone());
+            let (range, index) = (range.as_ref().unwrap_or(&self.unread), &self.table.get_tail().index);
             match self.direction {
                 Direction::Forward => {
-                    offsets.end = extent.end.min(offsets.start.saturating_add(read_bytes)).max(offsets.end)
+                    let end = index.find_block(&range.end, Direction::Backward).map_or(0, |last| last.offsets.end);
+                    offsets.end = end.min(offsets.start.saturating_add(read_bytes)).max(offsets.end);
                 }
                 Direction::Backward => {
-                    offsets.start = extent.start.max(offsets.end.saturating_sub(read_bytes)).min(offsets.start)
+                    let start = index.find_block(&range.start, Direction::Forward).map_or(0, |last| last.offsets.start);
+                    offsets.start = start.max(offsets.end.saturating_sub(read_bytes)).min(offsets.start);
                 }
             }
         }
@@ -187,14 +189,16 @@ impl TableCursor {
             };
             let contents = self.contents.get_bytes(&self.buffer);
             self.entries.parse_block(contents).ok_or_else(|| self.table.describe_damage(&block))?;
-            let [start, end] = [&self.unread.start, &self.unread.end].map(|bound| self.entries.count_lower_keys(bound));
-            self.entry_indexes = start..end;
+            self.entry_indexes = self.entries.find_range(&self.unread);
         }
-        let last_bound = match self.direction {
-            Direction::Forward => block.end.unwrap_or_else(|| self.unread.end.clone()),
-            Direction::Backward => block.start,
-        };
-        self.narrow_unread_keys(&last_bound);
+        match self.direction {
+            Direction::Forward => {
+                let next_block = self.table.get_tail().index.get_next_block(&block);
+                self.unread.start = next_block.as_ref().map_or(&self.unread.end, |next| &next.start).clone();
+                self.next_block = next_block.filter(|_| !self.unread.is_empty());
+            }
+            Direction::Backward => self.unread.end = block.start,
+        }
         Ok(block.offsets.end - block.offsets.start)
     }
 

@@ -5,6 +5,8 @@
 use std::cmp::Ordering;
 use std::ops::Range;
 
+use coppicedb_model::KeyRange;
+
 use super::encoding::{KeyBuffer, append_key, append_varint, take_key, take_key_parts, take_varint};
 
 /// `previous_key` is empty for the first entry of a block.
@@ -84,6 +86,18 @@ impl BlockEntries {
     /// Returns the number of keys below `bound`.
     pub fn count_lower_keys(&self, bound: &[u8]) -> usize {
         self.entries.partition_point(|entry| self.keys[entry.key.clone()] < *bound)
+    }
+
+    /// Returns the indexes of the keys in `range`. In most blocks of a scan, those are all.
+    pub fn find_range(&self, range: &KeyRange) -> Range<usize> {
+        let count = self.entries.len();
+        let start =
+            if count == 0 || *range.start <= *self.get_key(0) { 0 } else { self.count_lower_keys(&range.start) };
+        start..if count == 0 || *self.get_key(count - 1) < *range.end {
+            count
+        } else {
+            self.count_lower_keys(&range.end)
+        }
     }
 
     #[inline]

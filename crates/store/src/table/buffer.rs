@@ -24,10 +24,10 @@ pub(crate) struct ExtentBuffer {
 }
 
 impl ExtentBuffer {
-    /// Returns the bytes at the file `offsets`, if the last read has yielded all of them.
+    /// Returns the bytes at the file `offsets`, if they are not empty and the last read has yielded all of them.
     #[inline]
     pub fn get_bytes(&self, offsets: &Range<u64>) -> Option<&[u8]> {
-        (self.offsets.start <= offsets.start && offsets.end <= self.offsets.end).then(|| {
+        (!offsets.is_empty() && self.offsets.start <= offsets.start && offsets.end <= self.offsets.end).then(|| {
             let start = self.find_aligned_index() + (offsets.start - self.offsets.start) as usize;
             &self.memory[start..start + (offsets.end - offsets.start) as usize]
         })

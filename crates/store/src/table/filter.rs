@@ -34,8 +34,12 @@ struct Line([u64; WORD_COUNT]);
 pub(crate) struct Filter(Box<[Line]>);
 
 impl Filter {
+    pub fn compute_size_bytes(hash_count: usize) -> usize {
+        (hash_count * BITS_PER_HASH).div_ceil(8 * LINE_BYTES).max(1) * LINE_BYTES
+    }
+
     pub fn from_hashes(hashes: &[KeyHash]) -> Self {
-        let line_count = (hashes.len() * BITS_PER_HASH).div_ceil(8 * LINE_BYTES).max(1);
+        let line_count = Self::compute_size_bytes(hashes.len()) / LINE_BYTES;
         let mut filter = Self(vec![Line::default(); line_count].into());
         for &hash in hashes {
             let line = &mut filter.0[filter.find_line_index(hash)];

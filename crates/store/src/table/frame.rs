@@ -14,6 +14,9 @@ const UNCOMPRESSED: u8 = 0;
 /// The payload is the size of the contents in four bytes, and then a zstd frame.
 const ZSTD: u8 = 1;
 const ZSTD_LEVEL: i32 = 1;
+/// After each failure to compress, one frame is skipped for every this many failures in a row.
+const FAILURES_PER_SKIPPED_FRAME: u32 = 2;
+const MAX_SKIPPED_FRAME_COUNT: u32 = 31;
 
 thread_local!(static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default());
 
@@ -69,26 +72,42 @@ pub(crate) fn open_frame(frame: &[u8], id: TableId, position: FramePosition) -> 
     }
 }
 
-/// Compresses the frames that shrink by at least an eighth.
+/// Compresses the frames that shrink by at least an eighth. While none does, it tries ever fewer.
 pub(crate) struct FrameCompressor {
     compressor: Compressor<'static>,
     output: Vec<u8>,
+    /// The number of attempts in a row that have failed.
+    failure_count: u32,
+    /// The number of further frames that are not tried.
+    skipped_count: u32,
 }
 
 impl FrameCompressor {
     pub fn new() -> Self {
-        Self { compressor: Compressor::new(ZSTD_LEVEL).expect("zstd has this level"), output: Vec::new() }
+        Self {
+            compressor: Compressor::new(ZSTD_LEVEL).expect("zstd has this level"),
+            output: Vec::new(),
+            failure_count: 0,
+            skipped_count: 0,
+        }
     }
 
     /// Like [`seal_frame`].
     pub fn seal_frame(&mut self, contents: &mut Vec<u8>, id: TableId, position: FramePosition) {
+        if self.skipped_count > 0 {
+            self.skipped_count -= 1;
+            return seal_frame(contents, id, position);
+        }
         let max_bytes = contents.len() - contents.len() / 8;
         self.output.resize(zstd::zstd_safe::compress_bound(contents.len()), 0);
         let result = self.compressor.compress_to_buffer(contents, &mut self.output[..]);
         let compressed_bytes = result.ok().filter(|size_bytes| size_of::<u32>() + size_bytes <= max_bytes);
         let (Some(compressed_bytes), Ok(size_bytes)) = (compressed_bytes, u32::try_from(contents.len())) else {
+            self.failure_count += 1;
+            self.skipped_count = (self.failure_count / FAILURES_PER_SKIPPED_FRAME).min(MAX_SKIPPED_FRAME_COUNT);
             return seal_frame(contents, id, position);
         };
+        self.failure_count = 0;
         contents.clear();
         contents.extend_from_slice(&size_bytes.to_le_bytes());
         contents.extend_from_slice(&self.output[..compressed_bytes]);

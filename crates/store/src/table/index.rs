@@ -2,13 +2,15 @@
 //!
 //! Invariant: a block's keys are at or above its start, and below the start of the next block.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key};
 use serde::{Deserialize, Serialize};
 
-use super::encoding::{KeyBuffer, append_key, append_varint, take_key, take_key_parts, take_varint};
+use super::encoding::{KeyBuffer, append_key, append_varint, take_key_parts, take_varint};
+use super::key::count_shared_bytes;
 
 /// A group of this many blocks starts with a complete bound, and has one key list in the key file.
 pub(crate) const GROUP_BLOCK_COUNT: u32 = 16;
@@ -31,8 +33,8 @@ pub(crate) struct BlockLocation {
     pub index: u32,
     pub offsets: Range<u64>,
     pub start: Key,
-    /// The start of the next block, unless this is the last one.
-    pub end: Option<Key>,
+    /// The offset of the next block's entry within [`Index::entries`].
+    next_entry_offset: usize,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -43,26 +45,13 @@ pub(crate) struct Index {
     groups: Box<[Group]>,
 }
 
-/// Decodes the entries of consecutive blocks.
-struct EntryReader<'a> {
-    input: &'a [u8],
-    /// The block that the next call of [`Self::read_entry`] decodes.
-    next_index: u32,
-    start: KeyBuffer,
-    offsets: Range<u64>,
-}
-
-impl EntryReader<'_> {
-    /// Returns false after the last block.
-    fn read_entry(&mut self) -> bool {
-        if self.input.is_empty() {
-            return false;
-        }
-        take_key(&mut self.input, &mut self.start).expect(VALID_INDEX);
-        self.offsets = self.offsets.end..self.offsets.end + take_varint(&mut self.input).expect(VALID_INDEX) as u64;
-        self.next_index += 1;
-        true
-    }
+/// The entry of one block.
+struct Entry<'a> {
+    /// The length of the prefix that its start shares with that of the previous block.
+    shared_bytes: usize,
+    suffix: &'a [u8],
+    block_bytes: u64,
+    end_offset: usize,
 }
 
 impl Index {
@@ -74,54 +63,83 @@ impl Index {
         self.entries.len() + size_of_val(&*self.groups)
     }
 
-    fn read_group(&self, group_index: usize) -> EntryReader<'_> {
-        let Group { entry_offset, data_offset, .. } = self.groups[group_index];
-        EntryReader {
-            input: &self.entries[entry_offset..],
-            next_index: group_index as u32 * GROUP_BLOCK_COUNT,
-            start: KeyBuffer::new(),
-            offsets: data_offset..data_offset,
-        }
+    /// Returns `None` at the end of the index.
+    #[inline]
+    fn read_entry(&self, offset: usize) -> Option<Entry<'_>> {
+        let mut input = &self.entries[offset..];
+        let (shared_bytes, suffix) = take_key_parts(&mut input)?;
+        let block_bytes = take_varint(&mut input).expect(VALID_INDEX) as u64;
+        Some(Entry { shared_bytes, suffix, block_bytes, end_offset: self.entries.len() - input.len() })
+    }
+
+    /// Returns the block after `block`, whose start is the exclusive end of its keys.
+    pub fn get_next_block(&self, block: &BlockLocation) -> Option<BlockLocation> {
+        let entry = self.read_entry(block.next_entry_offset)?;
+        Some(BlockLocation {
+            index: block.index + 1,
+            offsets: block.offsets.end..block.offsets.end + entry.block_bytes,
+            start: Key::from_parts(&[&block.start[..entry.shared_bytes], entry.suffix]),
+            next_entry_offset: entry.end_offset,
+        })
     }
 
     /// Returns the block in which a scan in `direction` from `bound` begins: the last one that starts below `bound` or,
     /// for a forward scan, at it.
     pub fn find_block(&self, bound: &[u8], direction: Direction) -> Option<BlockLocation> {
-        let is_candidate = |start: &[u8]| match direction {
-            Direction::Forward => start <= bound,
-            Direction::Backward => start < bound,
-        };
+        let is_candidate =
+            |ordering: Ordering| ordering.is_lt() || (ordering.is_eq() && direction == Direction::Forward);
         let group_count = self.groups.partition_point(|group| {
-            is_candidate(take_key_parts(&mut &self.entries[group.entry_offset..]).expect(VALID_INDEX).1)
+            is_candidate(self.read_entry(group.entry_offset).expect(VALID_INDEX).suffix.cmp(bound))
         });
-        Some(self.search_group(group_count.checked_sub(1)?, |reader| is_candidate(&reader.start)))
+        // The length of the prefix that the last candidate shares with `bound`. Most starts need no comparison.
+        let mut matching_bytes = 0;
+        Some(self.search_group(group_count.checked_sub(1)?, |entry, _| {
+            if entry.shared_bytes > matching_bytes {
+                return true;
+            }
+            let rest = &bound[entry.shared_bytes..];
+            let count = count_shared_bytes(entry.suffix, rest);
+            matching_bytes = entry.shared_bytes + count;
+            is_candidate(entry.suffix.get(count).cmp(&rest.get(count)))
+        }))
     }
 
     /// Returns the last block that is stored at or before `offset`.
     pub fn find_offset(&self, offset: u64) -> Option<BlockLocation> {
         let group_count = self.groups.partition_point(|group| group.data_offset <= offset);
-        Some(self.search_group(group_count.checked_sub(1)?, |reader| reader.offsets.start <= offset))
+        Some(self.search_group(group_count.checked_sub(1)?, |_, (_, block_offset)| block_offset <= offset))
     }
 
     pub fn get_block(&self, block_index: u32) -> BlockLocation {
         assert!(block_index < self.block_count, "block_index={block_index} of block_count={}", self.block_count);
-        self.search_group((block_index / GROUP_BLOCK_COUNT) as usize, |reader| reader.next_index <= block_index + 1)
+        self.search_group((block_index / GROUP_BLOCK_COUNT) as usize, |_, (index, _)| index <= block_index)
     }
 
-    /// Returns the block before the first one that is no candidate. The group's first block must be one.
-    fn search_group(&self, group_index: usize, is_candidate: impl Fn(&EntryReader<'_>) -> bool) -> BlockLocation {
-        let mut reader = self.read_group(group_index);
-        reader.read_entry();
+    /// Returns the block before the first one that is no candidate, given its entry, index and offset. The group's
+    /// first block must be one.
+    #[inline]
+    fn search_group(
+        &self,
+        group_index: usize,
+        mut is_candidate: impl FnMut(&Entry<'_>, (u32, u64)) -> bool,
+    ) -> BlockLocation {
+        let Group { mut entry_offset, data_offset, .. } = self.groups[group_index];
+        let mut next_index = group_index as u32 * GROUP_BLOCK_COUNT;
+        let mut offsets = data_offset..data_offset;
         let mut start = KeyBuffer::new();
-        loop {
-            let (index, offsets) = (reader.next_index - 1, reader.offsets.clone());
-            start.clear();
-            start.extend_from_slice(&reader.start);
-            let has_next_block = reader.read_entry();
-            if !has_next_block || !is_candidate(&reader) {
-                let end = has_next_block.then(|| Key::copy_from_slice(&reader.start));
-                return BlockLocation { index, offsets, start: Key::copy_from_slice(&start), end };
-            }
+        while let Some(entry) =
+            self.read_entry(entry_offset).filter(|entry| is_candidate(entry, (next_index, offsets.end)))
+        {
+            start.truncate(entry.shared_bytes);
+            start.extend_from_slice(entry.suffix);
+            offsets = offsets.end..offsets.end + entry.block_bytes;
+            (next_index, entry_offset) = (next_index + 1, entry.end_offset);
+        }
+        BlockLocation {
+            index: next_index - 1,
+            offsets,
+            start: Key::copy_from_slice(&start),
+            next_entry_offset: entry_offset,
         }
     }
 

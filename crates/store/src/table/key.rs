@@ -34,8 +34,16 @@ pub(crate) fn find_shared_prefix(range: &KeyRange) -> Option<&[u8]> {
     get_prefix(&range.start).filter(|prefix| range.end.starts_with(prefix))
 }
 
+#[inline]
 pub(crate) fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    left.iter().zip(right).take_while(|(left, right)| left == right).count()
+    let mut count = 0;
+    for (left_word, right_word) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
+        match u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word) {
+            0 => count += size_of::<u64>(),
+            differing_bits => return count + differing_bits.trailing_zeros() as usize / 8,
+        }
+    }
+    count + left[count..].iter().zip(&right[count..]).take_while(|(left, right)| left == right).count()
 }
 
 /// Returns the shortest prefix of `key` that is greater than `previous_key`, which must be less than `key`.

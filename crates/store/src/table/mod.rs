@@ -15,7 +15,7 @@ pub(crate) mod ranges;
 pub(crate) mod tail;
 mod writer;
 
-use std::borrow::Cow;
+use std::borrow::{Borrow, Cow};
 use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
@@ -54,6 +54,20 @@ pub struct TableRecord {
     pub discarded_blocks: BTreeSet<u32>,
     /// Whether the whole table counts as empty, because its one block was discarded while its tail was unreadable.
     pub is_discarded: bool,
+}
+
+impl TableRecord {
+    /// Returns the record of a table whose files are both missing, so that all keys of `range` count as damaged.
+    pub fn without_files(id: TableId, range: KeyRange) -> Self {
+        let discarded_blocks = BTreeSet::new();
+        Self { id, data_bytes: 0, key_list_bytes: 0, tail_bytes: 0, range, discarded_blocks, is_discarded: false }
+    }
+}
+
+impl Borrow<TableRecord> for Table {
+    fn borrow(&self) -> &TableRecord {
+        self.get_record()
+    }
 }
 
 #[derive(Clone)]
@@ -238,11 +252,10 @@ impl Table {
 
     /// Returns the table keys for which a read can need a block.
     pub fn get_block_range(&self, block_index: u32) -> KeyRange {
-        let BlockLocation { start, end, .. } = self.0.tail.index.get_block(block_index);
-        KeyRange {
-            start,
-            end: end.unwrap_or_else(|| self.0.tail.entry_range.clone().expect("the table has a block").end),
-        }
+        let Tail { index, entry_range, .. } = self.get_tail();
+        let block = index.get_block(block_index);
+        let end = index.get_next_block(&block).map(|next| next.start).or(entry_range.clone().map(|range| range.end));
+        KeyRange { start: block.start, end: end.expect("a table with a block has entries") }
     }
 
     /// Returns the table keys of all entries and range deletions.
@@ -283,7 +296,8 @@ impl Table {
         let index = &self.0.tail.index;
         let block = index.find_offset(self.find_extent(range)?.start + size_bytes)?;
         let is_within_range = |bound: &Key| range.start < *bound && *bound < range.end;
-        Some(block.start).filter(is_within_range).or(block.end.filter(is_within_range))
+        let end = index.get_next_block(&block).map(|next| next.start);
+        Some(block.start).filter(is_within_range).or(end.filter(is_within_range))
     }
 
     /// Returns the contents of `block` if `buffer` holds it undamaged. Borrowed contents start where the block does.

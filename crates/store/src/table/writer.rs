@@ -112,6 +112,11 @@ impl TableWriter {
         self.data_bytes + self.block.len() as u64
     }
 
+    /// Estimates the size that both files would have if the table ended here.
+    pub fn estimate_file_bytes(&self) -> u64 {
+        self.get_data_bytes() + self.key_list_bytes + 2 * Filter::compute_size_bytes(self.hashes.len()) as u64
+    }
+
     /// Returns the number of hashes that the writer holds for the filter.
     pub(crate) fn get_hash_count(&self) -> usize {
         self.hashes.len()

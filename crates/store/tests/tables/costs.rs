@@ -2,7 +2,7 @@
 
 use coppicedb_model::{Direction, Key, KeyRange, TableId, build_key, get_hash_prefix};
 use coppicedb_storage::{ReadAhead, SpaceId, WriteBuffer};
-use coppicedb_store::merge::MergeJob;
+use coppicedb_store::merge::{MergeJob, measure_backlog};
 use coppicedb_store::read::{BlockCache, get_values, read_range, scan_step};
 use coppicedb_store::{Compression, StoreConfig};
 use fastrand::Rng;
@@ -210,4 +210,25 @@ fn test_merge_advances_in_bounded_steps() {
     }
     assert!((60..120).contains(&step_count), "step_count={step_count}");
     assert!(store.sum_table_bytes() < store.checkpoint_bytes / 8, "size_bytes={}", store.sum_table_bytes());
+}
+
+#[test]
+fn test_checkpoint_tables_are_merged_beside_a_slice_merge_although_slices_are_more_urgent() {
+    let mut store = create_aged_store(10_000);
+    store.conditions.has_slice_merge = true;
+    write_items(&mut store, (0..20_000).map(|index| index * 7 % 10_000), Some(&[2; VALUE_BYTES]));
+    let backlog = measure_backlog([&store.layout].into_iter(), store.conditions, &store.config);
+    assert!(backlog.checkpoint_backlog < 1.0 && backlog.slice_backlog > 1.5, "backlog={backlog:?}");
+}
+
+#[test]
+fn test_bases_are_compressed_once_the_tables_take_more_space_than_is_free() {
+    let measure_store = |used_bytes, free_bytes| {
+        let mut store = create_store();
+        (store.conditions.used_bytes, store.conditions.usage.free_bytes) = (used_bytes, free_bytes);
+        write_items(&mut store, 0..1_600, Some(&[1; VALUE_BYTES]));
+        store.sum_table_bytes()
+    };
+    // In the first case, other programs have filled the volume.
+    assert!(measure_store(1 << 20, 1 << 30) > 4 * measure_store(3 << 30, 2 << 30));
 }

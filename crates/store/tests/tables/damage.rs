@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_storage::{SpaceId, WriteBuffer};
 use coppicedb_store::directory::FileName;
 use coppicedb_store::merge::MergePlan;
 use coppicedb_store::read::remove_shadowed_keys;
@@ -100,8 +101,9 @@ fn test_damaged_block_fails_its_reads_and_loses_only_its_listed_keys() {
             store.run_merge(plan_rewrite(&store)).unwrap();
             check_reads(&store, &model, &keys, None, &is_lost);
 
-            // Corrupting the byte again restores it.
-            store.directory.memory.corrupt_bytes(FileName::Table(table_number), offset..offset + 1);
+            // Each corruption adds one to the byte.
+            (1..256)
+                .for_each(|_| store.directory.memory.corrupt_bytes(FileName::Table(table_number), offset..offset + 1));
             store.layout = layout.clone();
         }
     }
@@ -151,6 +153,19 @@ fn test_one_damaged_tail_loses_nothing_and_two_lose_the_range_of_the_table() {
             check_reads(&store, &model, &keys, None, &|key| record.range.contains(key));
         }
     }
+}
+
+#[test]
+fn test_lost_table_of_only_range_deletions_fails_the_reads_of_its_range() {
+    let mut store = TestStore::new(0, StoreConfig::default());
+    let mut buffers = [(); 2].map(|()| WriteBuffer::default());
+    buffers[0].put(SpaceId(1), b"key", b"value");
+    buffers[1].delete_range(SpaceId(1), &KeyRange::from_prefix(b"k"));
+    buffers.iter().for_each(|buffer| store.write_checkpoint(buffer));
+    [FileName::Table(2), FileName::Keys(2)].into_iter().for_each(|name| store.directory.memory.lose_file(name));
+    store.reopen_tables();
+    assert_eq!(store.get_value(1, b"key"), Err(StoreError::DamagedBlock { table_number: 2, block_index: 0 }));
+    assert_eq!(store.layout.find_table(2).unwrap().verify_blocks(&store.directory, 0..1), Ok(vec![0]));
 }
 
 fn create_large_table() -> (TestStore, Model, Table) {

@@ -116,7 +116,9 @@ impl TestStore {
             cache: BlockCache::new(0),
             conditions: MergeConditions {
                 usage: DiskUsage { free_bytes: 1 << 40, total_bytes: 1 << 40 },
+                used_bytes: 0,
                 is_idle: false,
+                has_slice_merge: false,
             },
             checkpoint_bytes: 0,
             merged_bytes: 0,
