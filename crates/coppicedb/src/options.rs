@@ -118,8 +118,8 @@ pub struct SharedOptions {
     /// --memory; see journal/decisions/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
-    /// Keep the checkpointed data in CoppiceDB's own store in place of RocksDB. It takes less CPU, but is off until it
-    /// can convert existing directories, so use it only for tests; see journal/decisions/810-native-store.md
+    /// Keep the checkpointed data in CoppiceDB's own store in place of RocksDB. It takes less CPU, and converts an
+    /// existing directory for good. It is off until it has passed its long tests, so use it only for those; see journal/decisions/810-native-store.md
     #[arg(long, env = "COPPICE_NATIVE_STORE", hide = true, value_parser = BoolishValueParser::new())]
     pub native_store: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,

@@ -1,4 +1,4 @@
-//! Tells which engine has written a store directory, so that the other one refuses it.
+//! Tells which engine has written a store directory, so that RocksDB refuses a native one.
 
 use std::path::Path;
 use std::{fs, io};
@@ -30,17 +30,15 @@ impl EngineKind {
         }
     }
 
-    /// Fails if the other engine has written the store of `data_directory`.
+    /// Fails if RocksDB would open a native store. The native store converts that of RocksDB.
     pub(crate) fn check_directory(self, data_directory: &Path) -> Result<(), OpenError> {
         let directory = data_directory.display();
         let describe_error = |error| OpenError::Io(format!("cannot use data_directory={directory}: {error}"));
-        let (stored_engine, advice) = match Self::detect_engine(data_directory).map_err(describe_error)? {
-            Some(Self::Native) if self != Self::Native => ("the native store", "with"),
-            Some(Self::RocksDb) if self != Self::RocksDb => ("RocksDB", "without"),
-            _ => return Ok(()),
-        };
-        Err(OpenError::OtherEngine(format!(
-            "{stored_engine} has written data_directory={directory}; start it {advice} --native-store"
-        )))
+        if self == Self::RocksDb && Self::detect_engine(data_directory).map_err(describe_error)? == Some(Self::Native) {
+            let message =
+                format!("the native store has written data_directory={directory}; start it with --native-store");
+            return Err(OpenError::OtherEngine(message));
+        }
+        Ok(())
     }
 }

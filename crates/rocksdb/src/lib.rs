@@ -34,9 +34,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use budget::DiskBudget;
+pub use coppicedb_converter::KEPT_DIRECTORY_NAME;
 use coppicedb_storage::{Disk, Engine, OpenError, StorageConfig, StorageError};
 pub use engine_kind::EngineKind;
 pub use marker::get_default_runtime_directory;
+pub use native::{convert_stores, has_kept_store};
 pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
 pub use stored_format::{StoredFormat, read_stored_format};
@@ -80,7 +82,7 @@ pub fn open_disk(
 /// `runtime_directory` holds the restart marker. If it is not a private directory on tmpfs, a warning is logged and
 /// every restart is treated like a reboot. `memory_budget_bytes` is the number also given to
 /// [`StorageConfig::from_memory_budget`], and sizes the engine's compactions. The result reports its share of the
-/// volume among the stores of `budget`. A directory of the other engine is refused.
+/// volume among the stores of `budget`. The native store converts a directory of RocksDB, which refuses a native one.
 pub fn open_disk_with_engine(
     engine_kind: EngineKind,
     data_directory: &Path,
@@ -124,6 +126,7 @@ pub fn open_disk_with_engine(
             Arc::new(engine)
         }
         EngineKind::Native => {
+            native::convert_shards(&[(&data_directory, &lock)], memory_budget_bytes)?;
             let open_store =
                 || native::open_engine(&data_directory, memory_budget_bytes, &config, table_io, &budget, &lock);
             Arc::new(start_reserve::open_with_reserve(&data_directory, &budget, open_store)?)

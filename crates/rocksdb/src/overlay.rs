@@ -8,6 +8,7 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::{fs, io};
 
+use coppicedb_converter::{StoreState, detect_state};
 use coppicedb_store::directory::FileName;
 
 use crate::file_system::{DirectoryLock, POSITION_FILE_NAME};
@@ -29,6 +30,9 @@ pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         result => Some(take_lock(result?)?),
     };
+    if detect_state(&source_directory)? == StoreState::Converting {
+        return Err(io::Error::other("the conversion of its store is unfinished; start a node on it to finish that"));
+    }
     for directory_name in [LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME] {
         let directory = overlay_directory.join(directory_name);
         fs::create_dir(&directory)?;

@@ -68,7 +68,13 @@ pub fn open_storage(
         }
         result => result,
     };
-    result.map_err(|error| match error {
+    result.map_err(|error| explain_error(data_directory, error))
+}
+
+/// Adds what the operator can do about `error`.
+pub fn explain_error(data_directory: &Path, error: OpenError) -> anyhow::Error {
+    let directory = data_directory.display();
+    match error {
         OpenError::NewerFormat { .. } => {
             anyhow!("a newer release wrote --data-dir {directory} ({error}); start it with that release or a later one")
         }
@@ -76,7 +82,7 @@ pub fn open_storage(
         _ => anyhow!(
             "{error}; check that --data-dir is writable and has free space, and that no other node is running on it"
         ),
-    })
+    }
 }
 
 /// Moves the store into a new subdirectory, and passes the log to `transfer_log`. `data_directory` itself can be a

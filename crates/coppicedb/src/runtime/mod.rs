@@ -230,6 +230,11 @@ fn open_storages(
         let directory = get_shard_directory(&options.data_dir, shard_index);
         data_directory::open_storage(&directory, &runtime_directory, memory_bytes, (engine_kind, table_io), budget)
     };
+    if engine_kind == EngineKind::Native {
+        let directories = Vec::from_iter((0..shard_count).map(|index| get_shard_directory(&options.data_dir, index)));
+        coppicedb_rocksdb::convert_stores(&directories, memory_bytes)
+            .map_err(|error| data_directory::explain_error(&options.data_dir, error))?;
+    }
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {
         let threads: Vec<_> = (1..shard_count).map(|index| scope.spawn(move || open_storage(index))).collect();

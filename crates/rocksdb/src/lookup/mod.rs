@@ -7,9 +7,7 @@
 //! deletion, an unknown format or a failed read. That includes a file that was reused since, because a block's checksum
 //! depends on its file.
 
-pub(crate) mod block;
 mod filter;
-pub(crate) mod footer;
 mod shadowing;
 mod table;
 
@@ -20,6 +18,7 @@ use std::sync::Arc;
 
 use block::{BlockHandle, IndexCursor, visit_versions};
 use bytes::Bytes;
+pub(crate) use coppicedb_converter::old::{block, footer};
 use coppicedb_model::{Key, get_next_key};
 use coppicedb_storage::Visitor;
 pub(crate) use filter::hash_key;

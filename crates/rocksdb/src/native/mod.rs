@@ -1,10 +1,13 @@
 //! `coppicedb-store` on a real disk: its directory, and the threads that run its merges and its scrubber.
 
+mod conversion;
 mod workers;
 
 use std::path::Path;
 use std::sync::Arc;
 
+pub(crate) use conversion::convert_shards;
+pub use conversion::{convert_stores, has_kept_store};
 use coppicedb_storage::{OpenError, StorageConfig};
 use coppicedb_store::{MemoryLimits, RepairStep, Scrubber, StoreConfig, StoreEngine, StoreSet};
 use workers::Workers;
@@ -34,15 +37,8 @@ pub(crate) fn open_engine(
     let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
     let path = store_directory.join(TABLES_DIRECTORY_NAME);
     let describe_error = |error| OpenError::Io(format!("cannot open tables_directory={}: {error}", path.display()));
-    let open_directory = || {
-        create_durable_directory(&path)?;
-        // An earlier process can have been killed between the creation of the directory and the sync of its entry.
-        std::fs::File::open(&store_directory)?.sync_all()?;
-        let files =
-            TableFiles::open(&path, SPARE_UNIT_BYTES, config.reserved_disk_bytes, table_io, Arc::clone(budget))?;
-        TableDirectory::open(path.clone(), files, Arc::clone(lock))
-    };
-    let directory = Arc::new(open_directory().map_err(describe_error)?);
+    let directory = open_table_directory(data_directory, config.reserved_disk_bytes, table_io, budget, lock);
+    let directory = Arc::new(directory.map_err(describe_error)?);
     let memory_limits = MemoryLimits {
         block_cache_bytes: compute_block_cache_bytes(config.write_buffer_bytes, table_io) as usize,
         table_bytes: memory_budget_bytes / 4,
@@ -62,6 +58,25 @@ pub(crate) fn open_engine(
     }
     let workers = Workers::start(&stores, directory, scrubber, !is_overlay).map_err(describe_error)?;
     Ok(StoreEngine::new(stores, Box::new(workers)))
+}
+
+fn open_table_directory(
+    data_directory: &Path,
+    reserved_disk_bytes: u64,
+    table_io: TableIo,
+    budget: &Arc<DiskBudget>,
+    lock: &Arc<DirectoryLock>,
+) -> std::io::Result<TableDirectory> {
+    let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
+    let path = store_directory.join(TABLES_DIRECTORY_NAME);
+    create_durable_directory(&path)?;
+    // An earlier process can have been killed between the creation of the directory and the sync of its entry.
+    std::fs::File::open(&store_directory)?.sync_all()?;
+    if !is_overlay(&store_directory) {
+        coppicedb_converter::write_release_guard(&store_directory)?;
+    }
+    let files = TableFiles::open(&path, SPARE_UNIT_BYTES, reserved_disk_bytes, table_io, Arc::clone(budget))?;
+    TableDirectory::open(path, files, Arc::clone(lock))
 }
 
 fn name_directory(error: OpenError, path: &Path) -> OpenError {

@@ -4,8 +4,8 @@ use anyhow::{Context, Result, bail, ensure};
 use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
 use coppicedb_rocksdb::{
-    EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo, create_overlay,
-    open_disk_with_engine,
+    EngineKind, KEPT_DIRECTORY_NAME, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo,
+    create_overlay, open_disk_with_engine,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::collections::BTreeSet;
@@ -87,7 +87,8 @@ fn list_storage_directories(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut directories = vec![directory.to_owned()];
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
-        if has_storage(&path) {
+        // The directory before a conversion is an outdated copy of the same node.
+        if has_storage(&path) && !path.ends_with(KEPT_DIRECTORY_NAME) {
             directories.extend(list_storage_directories(&path)?);
         }
     }

@@ -2,25 +2,31 @@
 //!
 //! Every function returns `None` for input that it cannot parse.
 
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::engine::EncodedKey;
+/// The big-endian id of a space, followed by the space's key.
+pub type EncodedKey = SmallVec<[u8; 128]>;
 
 /// The compression type and the checksum.
-pub(crate) const TRAILER_BYTES: usize = 5;
+pub const TRAILER_BYTES: usize = 5;
 /// The entry type and the sequence number, which follow the user key in an internal key.
-pub(crate) const KEY_SUFFIX_BYTES: usize = 8;
-pub(crate) const DELETION_TYPE: u8 = 0;
-const VALUE_TYPE: u8 = 1;
+pub const KEY_SUFFIX_BYTES: usize = 8;
+/// The entry type of a tombstone.
+pub const DELETION_TYPE: u8 = 0;
+pub(crate) const VALUE_TYPE: u8 = 1;
 
 /// The position of a block in its file. The size excludes the trailer.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct BlockHandle {
+pub struct BlockHandle {
+    /// The offset of its first byte.
     pub offset: u64,
+    /// The size of its contents.
     pub size_bytes: u64,
 }
 
-pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
+/// Removes a variable-length integer from the start of `input`.
+pub fn take_varint(input: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *input.split_off_first()?;
@@ -33,10 +39,12 @@ pub(crate) fn take_varint(input: &mut &[u8]) -> Option<u64> {
 }
 
 impl BlockHandle {
+    /// Removes a handle from the start of `input`.
     pub fn decode_handle(input: &mut &[u8]) -> Option<Self> {
         Some(Self { offset: take_varint(input)?, size_bytes: take_varint(input)? })
     }
 
+    /// Returns the offset after the trailer.
     pub fn get_end_offset(self) -> u64 {
         self.offset + self.size_bytes + TRAILER_BYTES as u64
     }
@@ -59,7 +67,7 @@ impl BlockHandle {
 }
 
 /// Returns the checksum of `data` at `offset` of a file. `last_byte_term` is zero if a zero byte follows `data`.
-pub(crate) fn compute_checksum(data: &[u8], last_byte_term: u32, offset: u64, checksum_context: u32) -> u32 {
+pub fn compute_checksum(data: &[u8], last_byte_term: u32, offset: u64, checksum_context: u32) -> u32 {
     let modifier = checksum_context ^ (offset as u32).wrapping_add((offset >> 32) as u32);
     (xxh3_64(data) as u32 ^ last_byte_term).wrapping_add(modifier)
 }
@@ -73,7 +81,7 @@ fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
 }
 
 /// Passes the key and the value of each entry of `block` to `visit`.
-pub(crate) fn visit_entries<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], &'a [u8]) -> Option<()>) -> Option<()> {
+pub fn visit_entries<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], &'a [u8]) -> Option<()>) -> Option<()> {
     let mut input = split_block(block)?.0;
     let mut key = EncodedKey::new();
     while !input.is_empty() {
@@ -84,7 +92,7 @@ pub(crate) fn visit_entries<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], &'
 }
 
 /// Removes the first entry of `input`, replaces the previous entry's `key` with its own, and returns its value.
-pub(crate) fn take_entry<'a>(input: &mut &'a [u8], key: &mut EncodedKey) -> Option<&'a [u8]> {
+pub fn take_entry<'a>(input: &mut &'a [u8], key: &mut EncodedKey) -> Option<&'a [u8]> {
     key.truncate(take_varint(input)? as usize);
     let unshared_bytes = take_varint(input)? as usize;
     let value_bytes = take_varint(input)? as usize;
@@ -93,7 +101,7 @@ pub(crate) fn take_entry<'a>(input: &mut &'a [u8], key: &mut EncodedKey) -> Opti
 }
 
 /// Passes each user key of a data block to `visit`, with `None` for a deletion. A key's newest version comes first.
-pub(crate) fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], Option<&'a [u8]>)) -> Option<()> {
+pub fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], Option<&'a [u8]>)) -> Option<()> {
     visit_entries(block, |key, value| {
         let (key, &[entry_type, ..]) = key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
         matches!(entry_type, VALUE_TYPE | DELETION_TYPE)
@@ -102,7 +110,7 @@ pub(crate) fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], O
 }
 
 /// A position in an index block whose handles are delta-encoded.
-pub(crate) struct IndexCursor<'a> {
+pub struct IndexCursor<'a> {
     input: &'a [u8],
     key: EncodedKey,
     key_suffix_bytes: usize,
@@ -137,6 +145,7 @@ impl<'a> IndexCursor<'a> {
         self.handle.map(|_| &self.key[..self.key.len() - self.key_suffix_bytes])
     }
 
+    /// Moves to the next data block.
     pub fn advance_entry(&mut self) -> Option<()> {
         let previous_handle = self.handle.take();
         if self.input.is_empty() {

@@ -6,9 +6,12 @@ use bytes::Buf;
 
 use super::block::{BlockHandle, TRAILER_BYTES, compute_checksum, visit_entries};
 
-pub(crate) const FOOTER_BYTES: usize = 53;
-pub(crate) const INDEX_BLOCK_NAME: &str = "rocksdb.index";
-pub(crate) const PROPERTIES_BLOCK_NAME: &str = "rocksdb.properties";
+/// The size of the footer.
+pub const FOOTER_BYTES: usize = 53;
+/// The name of the index in the list of metadata blocks.
+pub const INDEX_BLOCK_NAME: &str = "rocksdb.index";
+/// Likewise of the properties.
+pub const PROPERTIES_BLOCK_NAME: &str = "rocksdb.properties";
 /// The checksum type XXH3, and the extended magic number.
 const FOOTER_PREFIX: [u8; 5] = [4, 0x3e, 0, 0x7a, 0];
 /// The format version 7, and the magic number of a block-based table.
@@ -16,8 +19,9 @@ const FOOTER_SUFFIX: [u8; 12] = [7, 0, 0, 0, 0xf7, 0xcf, 0xf4, 0x85, 0xb7, 0x41,
 /// The term that the footer's last byte adds to its checksum.
 const LAST_BYTE_TERM: u32 = (FOOTER_SUFFIX[11] as u32).wrapping_mul(0x6b90_83d9);
 
+/// The fields of a footer.
 #[derive(Clone, Copy)]
-pub(crate) struct Footer {
+pub struct Footer {
     /// A random number of the file, on which each of its checksums depends.
     pub checksum_context: u32,
     /// The block that lists the metadata blocks.
@@ -40,7 +44,7 @@ impl Footer {
 }
 
 /// Returns the entries of a block whose keys are names.
-pub(crate) fn collect_entries(block: &[u8]) -> Option<BTreeMap<String, &[u8]>> {
+pub fn collect_entries(block: &[u8]) -> Option<BTreeMap<String, &[u8]>> {
     let mut entries = BTreeMap::new();
     visit_entries(block, |name, value| {
         entries.insert(str::from_utf8(name).ok()?.to_owned(), value);
@@ -50,7 +54,7 @@ pub(crate) fn collect_entries(block: &[u8]) -> Option<BTreeMap<String, &[u8]>> {
 }
 
 /// Returns the metadata blocks that `list_block` names.
-pub(crate) fn decode_handles(list_block: &[u8]) -> Option<BTreeMap<String, BlockHandle>> {
+pub fn decode_handles(list_block: &[u8]) -> Option<BTreeMap<String, BlockHandle>> {
     let entries = collect_entries(list_block)?.into_iter();
     entries.map(|(name, mut handle)| Some((name, BlockHandle::decode_handle(&mut handle)?))).collect()
 }
