@@ -3,9 +3,10 @@
 use crate::archiving::commands::{BackupStatus, describe_backup, start_backup, stop_backup};
 use crate::jobs::commands::{JobStatus, describe_job, plan_export, plan_restore, start_job};
 use crate::jobs::dynamodb_format::list_data_files;
-use crate::jobs::job::JobKind;
+use crate::jobs::job::{JobKind, JobSlot};
 use crate::jobs::loading::NewTable;
 use crate::jobs::salvage::{SalvageStep, StagedSalvage, execute_step};
+use crate::jobs::scope::RestoreScope;
 use crate::jobs::selection::TimeChoice;
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::KeySchema;
@@ -33,6 +34,8 @@ pub enum Request {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         allow_uncertain: bool,
         table_suffix: String,
+        #[serde(default)]
+        scope: RestoreScope,
     },
     Import {
         source: Location,
@@ -49,7 +52,9 @@ pub enum Request {
         table: String,
         destination: Location,
     },
+    /// Describes the latest restore, import or salvage.
     JobStatus,
+    ExportStatus,
     SalvageStart,
     SalvageStep {
         job_id: u64,
@@ -59,7 +64,7 @@ pub enum Request {
 
 impl Request {
     /// The values of `operation`.
-    pub const OPERATIONS: [&str; 9] = [
+    pub const OPERATIONS: [&str; 10] = [
         "backup_start",
         "backup_stop",
         "backup_status",
@@ -67,6 +72,7 @@ impl Request {
         "import",
         "export",
         "job_status",
+        "export_status",
         "salvage_start",
         "salvage_step",
     ];
@@ -95,9 +101,10 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
         Request::BackupStatus => return describe_backup(host).await.map(Response::Backup),
         Request::SalvageStart => JobKind::Salvage(StagedSalvage::default()),
         Request::SalvageStep { job_id, step } => return execute_step(host, job_id, step).await.map(Response::Job),
-        Request::JobStatus => return describe_job(host).await.map(Response::Job),
-        Request::Restore { source, time, allow_uncertain, table_suffix } => {
-            plan_restore(host, source, TimeChoice { time, allow_uncertain }, table_suffix, &mut status).await?
+        Request::JobStatus => return describe_job(host, JobSlot::Load).await.map(Response::Job),
+        Request::ExportStatus => return describe_job(host, JobSlot::Export).await.map(Response::Job),
+        Request::Restore { source, time, allow_uncertain, table_suffix, scope } => {
+            plan_restore(host, source, TimeChoice { time, allow_uncertain }, table_suffix, scope, &mut status).await?
         }
         Request::Import { source, table, key_schema } => {
             list_data_files(&host.open_archive(&source)?).await?;

@@ -8,8 +8,8 @@ use crate::archiving::points::samples::{Samples, collect_samples};
 use crate::archiving::rounds::run_rounds;
 use crate::cluster::requests::find_controller_rank;
 use crate::cluster::state::{StoredState, find_state_table};
-use crate::jobs::cleanup::{CLEANUP_STATE_NAME, run_cleanups};
-use crate::jobs::job::{JOB_STATE_NAME, run_job};
+use crate::jobs::cleanup::run_cleanups;
+use crate::jobs::job::{JobSlot, run_job};
 use crate::workers::run_workers;
 use crate::{Host, Result};
 use futures_util::future::{Either, join, join5, select};
@@ -43,6 +43,12 @@ async fn run_coordinator<T: Default + Serialize + DeserializeOwned>(
     }
 }
 
+async fn run_jobs(host: &impl Host, slot: JobSlot) {
+    let job = run_coordinator(host, slot.get_state_name(), async |state| Box::pin(run_job(host, slot, state)).await);
+    let clean_up = async |state| Box::pin(run_cleanups(host, slot, state)).await;
+    join(job, run_coordinator(host, slot.get_cleanup_state_name(), clean_up)).await;
+}
+
 /// Does this node's part of backups and jobs, for ever.
 pub async fn run_node(host: &impl Host) {
     let samples = Samples::default();
@@ -50,8 +56,7 @@ pub async fn run_node(host: &impl Host) {
         complete_interrupted_start(host, &mut state).await?;
         Box::pin(run_rounds(host, &samples, state)).await
     });
-    let job = run_coordinator(host, JOB_STATE_NAME, async |state| Box::pin(run_job(host, state)).await);
-    let cleanup = run_coordinator(host, CLEANUP_STATE_NAME, async |state| Box::pin(run_cleanups(host, state)).await);
+    let [loads, exports] = [JobSlot::Load, JobSlot::Export].map(|slot| Box::pin(run_jobs(host, slot)));
     let sampling = join(Box::pin(collect_samples(host, &samples)), Box::pin(supply_missing_points(host, &samples)));
-    join5(backup, job, cleanup, sampling, join(run_workers(host), Box::pin(register_identity(host)))).await;
+    join5(backup, loads, exports, sampling, join(run_workers(host), Box::pin(register_identity(host)))).await;
 }

@@ -26,5 +26,6 @@ pub use host::{Archive, BackupConfig, BackupError, ClockReadings, Host, Location
 pub use jobs::commands::JobStatus;
 pub use jobs::loading::NewTable;
 pub use jobs::salvage::SalvageStep;
+pub use jobs::scope::RestoreScope;
 pub use jobs::selection::RestoreDiagnostics;
 pub use unix_time::{format_unix_ms, format_unix_time, parse_unix_time};

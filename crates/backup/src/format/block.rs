@@ -37,6 +37,11 @@ impl Block {
         Self { object_name: object_name.into(), offset, size_bytes, checksum: xxh3_64(content) }
     }
 
+    /// Returns the `size_bytes` at `offset` within this block, whose checksum is known.
+    pub fn create_part(&self, offset: u64, size_bytes: u64, checksum: u64) -> Self {
+        Self { object_name: self.object_name.clone(), offset: self.offset + offset, size_bytes, checksum }
+    }
+
     /// Stores `content` as an object of one block.
     pub async fn write_object(archive: &impl Archive, object_name: &str, content: Bytes) -> Result<Self> {
         let block = Self::new(object_name, 0, &content);

@@ -1,8 +1,8 @@
 //! Sorts a log segment by hash key and indexes its blocks, so that the changes of one hash key can be read alone.
 
-use crate::format::block::iterate_records;
+use crate::format::block::{Block, iterate_records};
 use bytes::Bytes;
-use coppicedb_model::KeyPosition;
+use coppicedb_model::{KeyPosition, KeyRange};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -18,6 +18,21 @@ pub(crate) struct IndexedBlock {
     pub last_position: KeyPosition,
     pub size_bytes: u64,
     pub checksum: u64,
+}
+
+/// Returns the parts of `segment`, whose index is `blocks`, that can have a key of `ranges`. Those are disjoint and ascend.
+pub(crate) fn select_blocks(segment: &Block, blocks: &[IndexedBlock], ranges: &[KeyRange]) -> Vec<Block> {
+    let mut parts = Vec::new();
+    let mut offset = 0;
+    for block in blocks {
+        let first_key = block.first_position.to_bytes();
+        let range = ranges.get(ranges.partition_point(|range| *range.end <= first_key[..]));
+        if range.is_some_and(|range| KeyPosition::from_key(&range.start) <= block.last_position) {
+            parts.push(segment.create_part(offset, block.size_bytes, block.checksum));
+        }
+        offset += block.size_bytes;
+    }
+    parts
 }
 
 fn measure_gap(earlier: KeyPosition, later: KeyPosition) -> u128 {
@@ -73,17 +88,12 @@ mod tests {
         let content = Bytes::from(content);
         let (sorted, blocks) = index_segment(&content);
         assert!(sorted.len() == content.len() && blocks.len() < content.len() / 10_000, "block_count={}", blocks.len());
+        assert_eq!(blocks.iter().map(|block| block.size_bytes).sum::<u64>(), sorted.len() as u64);
         for key_index in (0..KEY_COUNT).step_by(37) {
-            let position = KeyPosition::from_key(&create_key(key_index));
-            let (mut unread, mut selected) = (sorted.clone(), Vec::new());
-            for block in &blocks {
-                let block_content = unread.split_to(block.size_bytes as usize);
-                if (block.first_position..=block.last_position).contains(&position) {
-                    assert_eq!(xxh3_64(&block_content), block.checksum);
-                    selected.extend_from_slice(&block_content);
-                }
-            }
-            assert!(unread.is_empty() && selected.len() < 3 * MAX_BLOCK_BYTES, "size_bytes={}", selected.len());
+            let parts =
+                select_blocks(&Block::new("", 0, &sorted), &blocks, &[KeyRange::from_prefix(&create_key(key_index))]);
+            let selected: Vec<_> = parts.iter().flat_map(|part| part.extract_content(&sorted, 0).unwrap()).collect();
+            assert!(selected.len() < 3 * MAX_BLOCK_BYTES, "size_bytes={}", selected.len());
             let selected = Bytes::from(selected);
             let records = iterate_records(&selected).filter(|(record, _)| record.key == create_key(key_index));
             let expected_sequences = (key_index..RECORD_COUNT).step_by(KEY_COUNT as usize);

@@ -6,10 +6,10 @@
 use crate::format::block::{Block, create_damage_error};
 use crate::format::evidence::TimeEvidence;
 use crate::format::listing::list_own_objects;
-use crate::format::log_index::IndexedBlock;
+use crate::format::log_index::{IndexedBlock, select_blocks};
 use crate::{Archive, BackupError, Host, ObjectInfo, Result};
 use bytes::Bytes;
-use coppicedb_model::TableId;
+use coppicedb_model::{KeyRange, TableId};
 use coppicedb_protocol::{GroupId, LogPosition, TableRecord, Timestamp, decode, encode_into, take_stored};
 use futures_util::{StreamExt, future::ready, stream};
 use serde::{Deserialize, Serialize};
@@ -164,10 +164,18 @@ pub(crate) struct ChainLink {
 }
 
 impl ChainLink {
-    async fn read_object(archive: &impl Archive, name: &str) -> Result<Self> {
-        let object = archive.get_object(name, None).await?;
-        let (_, header, content) = split_object(&object, name)?;
+    /// With `ranges`, `segments` has only the blocks that can have one of their keys.
+    fn decode_object(object: &[u8], name: &str, ranges: Option<&[KeyRange]>) -> Result<Self> {
+        let (_, header, content) = split_object(object, name)?;
         let mut link: Self = take_stored(&mut &*content);
+        if let Some(ranges) = ranges {
+            let segment_blocks = Manifest::decode_object(object, name)?.segment_blocks;
+            let select_parts = |(index, segment)| match segment_blocks.get(&index) {
+                Some(blocks) => select_blocks(&segment, blocks, ranges),
+                None => vec![segment],
+            };
+            link.segments = link.segments.into_iter().enumerate().flat_map(select_parts).collect();
+        }
         let header = header.unwrap_or_default();
         let ordered_points = link.points.iter().filter(|point| header.ordered_seconds.contains(&point.unix_seconds));
         link.ordered_timestamps = ordered_points.map(|point| point.timestamp).collect();
@@ -258,14 +266,19 @@ impl Manifest {
 
 /// Returns the base of the manifest `name`, which has a point, and the segments from the start of that base on.
 /// `find_min_sequence` gets each manifest, the latest first. The segments of manifests that end
-/// before its result can be left out.
+/// before its result can be left out, and so can the blocks without a key of `ranges`, which are disjoint and ascend.
 pub(crate) async fn read_manifest_chain(
     host: &impl Host,
     archive: &impl Archive,
     name: &str,
+    ranges: Option<Arc<[KeyRange]>>,
     mut find_min_sequence: impl FnMut(&ChainLink) -> Timestamp,
 ) -> Result<(Base, Vec<Block>)> {
-    let mut manifest = ChainLink::read_object(archive, name).await?;
+    let read_link = async |name: String| {
+        let (object, ranges) = (archive.get_object(&name, None).await?, ranges.clone());
+        host.run_blocking(move || ChainLink::decode_object(&object, &name, ranges.as_deref())).await
+    };
+    let mut manifest = read_link(name.into()).await?;
     let base = manifest.base.take().expect("a manifest with a point has a base");
     let mut segments = Vec::new();
     let mut take_previous_name = |manifest: &mut ChainLink| {
@@ -287,8 +300,8 @@ pub(crate) async fn read_manifest_chain(
         objects.sort_unstable_by(|left, right| right.name.cmp(&left.name));
         let max_size_bytes = objects.iter().map(|object| object.size_bytes).fold(1, Ord::max);
         let read_ahead_count = (host.get_config().get_task_bytes() / max_size_bytes).clamp(1, MAX_READ_AHEAD_COUNT);
-        let read_link = async |object: ObjectInfo| (ChainLink::read_object(archive, &object.name).await, object.name);
-        let mut results = stream::iter(objects).map(read_link).buffered(read_ahead_count as usize);
+        let read_listed_link = async |object: ObjectInfo| (read_link(object.name.clone()).await, object.name);
+        let mut results = stream::iter(objects).map(read_listed_link).buffered(read_ahead_count as usize);
         while let Some(name) = next_name.take_if(|name| name.starts_with(&directory)) {
             let result = results.by_ref().filter(|(_, listed_name)| ready(*listed_name == name)).next().await;
             manifest = result.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?.0?;

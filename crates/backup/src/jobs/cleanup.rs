@@ -4,7 +4,7 @@
 
 use crate::cluster::state::{StoredState, load_state, open_state_table};
 use crate::format::listing::delete_objects;
-use crate::jobs::job::{JOB_STATE_NAME, Job};
+use crate::jobs::job::{Job, JobSlot};
 use crate::jobs::replay::ArchivedPoint;
 use crate::{BackupError, Host, Result};
 use futures_util::future::select;
@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-pub(crate) const CLEANUP_STATE_NAME: &str = "job-cleanup";
 /// See [`Job::is_deleting_objects`].
 const FIRST_DELETION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_PENDING_COUNT: usize = 16;
@@ -24,9 +23,15 @@ const REPETITION_DURATION: Duration = Duration::from_secs(600);
 pub(crate) type PendingCleanups = BTreeMap<u64, ArchivedPoint>;
 
 /// Precedes the end of the job `job_id`, which removes `point` from the job's state.
-pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &ArchivedPoint) -> Result<()> {
+pub(crate) async fn schedule_cleanup(
+    host: &impl Host,
+    slot: JobSlot,
+    job_id: u64,
+    point: &ArchivedPoint,
+) -> Result<()> {
     let mut state =
-        StoredState::<PendingCleanups>::load(host, open_state_table(host).await?, CLEANUP_STATE_NAME).await?;
+        StoredState::<PendingCleanups>::load(host, open_state_table(host).await?, slot.get_cleanup_state_name())
+            .await?;
     state.value.insert(job_id, point.clone());
     if state.value.len() > MAX_PENDING_COUNT {
         state.value.pop_first();
@@ -35,11 +40,11 @@ pub(crate) async fn schedule_cleanup(host: &impl Host, job_id: u64, point: &Arch
 }
 
 /// Tries to delete the objects of the ended job, and then lets its command return.
-pub(crate) async fn finish_first_deletion(host: &impl Host, state: &mut StoredState<Job>) -> Result<()> {
+pub(crate) async fn finish_first_deletion(host: &impl Host, slot: JobSlot, state: &mut StoredState<Job>) -> Result<()> {
     if !std::mem::take(&mut state.value.is_deleting_objects) {
         return Ok(());
     }
-    let cleanups: PendingCleanups = load_state(host, CLEANUP_STATE_NAME).await?;
+    let cleanups: PendingCleanups = load_state(host, slot.get_cleanup_state_name()).await?;
     if let Some(point) = cleanups.get(&state.value.status.job_id) {
         // `run_cleanups` repeats a deletion that fails or times out.
         select(pin!(point.delete_job_objects(host)), pin!(host.sleep(FIRST_DELETION_TIMEOUT))).await;
@@ -56,11 +61,15 @@ impl ArchivedPoint {
 }
 
 /// Returns once the pending cleanups have changed.
-pub(crate) async fn run_cleanups(host: &impl Host, mut state: StoredState<PendingCleanups>) -> Result<()> {
+pub(crate) async fn run_cleanups(
+    host: &impl Host,
+    slot: JobSlot,
+    mut state: StoredState<PendingCleanups>,
+) -> Result<()> {
     let pending_count = state.value.len();
     let mut deadlines = BTreeMap::new();
     while pending_count > 0 && !state.has_changed(host).await? {
-        let job: Job = load_state(host, JOB_STATE_NAME).await?;
+        let job: Job = load_state(host, slot.get_state_name()).await?;
         for (job_id, point) in state.value.clone() {
             if job_id < job.status.job_id || (job_id == job.status.job_id && job.kind.is_none()) {
                 let now = host.read_monotonic_clock();

@@ -7,12 +7,13 @@ use crate::cluster::state::{StoredState, find_state_table, load_state, open_stat
 use crate::format::evidence::TimeBounds;
 use crate::format::manifest::RestorePoint;
 use crate::jobs::dynamodb_format::write_start_marker;
-use crate::jobs::job::{JOB_STATE_NAME, Job, JobKind};
+use crate::jobs::job::{Job, JobKind, JobSlot};
 use crate::jobs::loading::{NewTable, create_existence_error};
 use crate::jobs::nearest_times::{Requirement, find_nearest_times};
 use crate::jobs::owners::{JobOwners, generate_temporary_directory};
 use crate::jobs::replay::ArchivedPoint;
 use crate::jobs::salvage::StagedSalvage;
+use crate::jobs::scope::RestoreScope;
 use crate::jobs::selection::{ManifestSeconds, RestoreDiagnostics, Selection, TimeChoice, list_manifest_seconds};
 use crate::{Archive, BackupError, Host, Location, Result};
 use coppicedb_protocol::{JOB_TABLE_NAME, Timestamp, is_valid_table_name};
@@ -25,13 +26,15 @@ const MAX_OMITTED_NAME_COUNT: usize = 100;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
 pub struct JobStatus {
-    /// Counts the cluster's jobs.
+    /// Counts the cluster's exports, or else its other jobs.
     pub job_id: u64,
     /// The time that is restored or exported, and the commit timestamp that it stands for.
     pub time: Option<u64>,
     pub timestamp: Option<Timestamp>,
     /// The number of tables that the job creates.
     pub table_count: u64,
+    /// The number of items that a restore or an export has written, once it has written all.
+    pub item_count: Option<u64>,
     /// The first of the tables that existed at `time` and are not restored, because no scan of the backup had read them.
     pub omitted_tables: Vec<String>,
     /// The number of all such tables.
@@ -57,12 +60,12 @@ pub struct JobStatus {
     pub error: Option<String>,
 }
 
-pub(crate) async fn describe_job(host: &impl Host) -> Result<JobStatus> {
+pub(crate) async fn describe_job(host: &impl Host, slot: JobSlot) -> Result<JobStatus> {
     // A read-only key may ask, so this creates no table. Another node may just have done so.
     if find_state_table(host).is_none() {
         fetch_table(host, JOB_TABLE_NAME).await?;
     }
-    let job: Job = load_state(host, JOB_STATE_NAME).await?;
+    let job: Job = load_state(host, slot.get_state_name()).await?;
     let is_finished = job.status.is_finished && !job.is_deleting_objects;
     Ok(JobStatus { is_finished, ..job.status })
 }
@@ -98,18 +101,30 @@ pub(crate) async fn plan_restore(
     source: Location,
     choice: TimeChoice,
     table_suffix: String,
+    scope: RestoreScope,
     status: &mut JobStatus,
 ) -> Result<JobKind> {
     let archive = host.open_archive(&source)?;
     let manifests = list_manifest_seconds(&archive).await?;
     let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
-    let unexpiring_table_ids = selection.check_manifest_v1(&archive, &manifests, None).await?;
-    let (_, omitted_tables) = selection.manifest.list_tables(selection.point);
+    // A table of some hash keys would pass for the whole one.
+    if table_suffix.is_empty() && !scope.hash_keys.is_empty() {
+        return Err(BackupError::Permanent("--hash-key requires --table-suffix".into()));
+    }
+    let unexpiring_table_ids = selection.check_manifest_v1(&archive, &manifests, &scope, false).await?;
+    let (tables, mut omitted_tables) = selection.manifest.list_tables(selection.point);
+    scope.check_tables(&tables, &crate::format_unix_time(selection.point.unix_seconds))?;
+    omitted_tables.retain(|_| scope.has_all_tables());
     status.omitted_table_count = omitted_tables.len() as u64;
     status.omitted_tables =
         omitted_tables.iter().take(MAX_OMITTED_NAME_COUNT).map(|table| table.name.clone()).collect();
     describe_selection(&archive, &manifests, &selection, status).await;
-    Ok(JobKind::Restore { point: build_archived_point(host, source, &selection), table_suffix, unexpiring_table_ids })
+    Ok(JobKind::Restore {
+        point: build_archived_point(host, source, &selection),
+        table_suffix,
+        unexpiring_table_ids,
+        scope,
+    })
 }
 
 /// Returns a warning if `point`, the latest at the destination of `backup`, can lack more than a usual lag's writes at
@@ -148,7 +163,8 @@ pub(crate) async fn plan_export(
         return Err(BackupError::Permanent(format!("the backup has no table {table_name} at {time}")));
     };
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
-    selection.check_manifest_v1(&archive, &manifests, Some(table_id)).await?;
+    let scope = RestoreScope { tables: [table_name.into()].into(), ..RestoreScope::default() };
+    selection.check_manifest_v1(&archive, &manifests, &scope, true).await?;
     if let Some(backup) = backup.filter(|backup| {
         choice.time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
     }) {
@@ -168,14 +184,15 @@ pub(crate) async fn check_new_table(host: &impl Host, table: &NewTable) -> Resul
 
 /// `status` has what the plan of the job reports.
 pub(crate) async fn start_job(host: &impl Host, mut kind: JobKind, status: JobStatus) -> Result<JobStatus> {
-    let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, JOB_STATE_NAME).await?;
+    let slot = if matches!(kind, JobKind::Export { .. }) { JobSlot::Export } else { JobSlot::Load };
+    let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, slot.get_state_name()).await?;
     // The command of an unfinished salvage may have been killed, so the next salvage replaces it.
     let is_replacement = state.value.is_unfinished_salvage() && matches!(kind, JobKind::Salvage(_));
     if (state.value.kind.is_some() || state.value.is_deleting_objects) && !is_replacement {
-        let name = if matches!(state.value.kind, Some(JobKind::Salvage(_))) {
-            "a salvage"
-        } else {
-            "another restore, import or export"
+        let name = match (slot, &state.value.kind) {
+            (JobSlot::Export, _) | (_, Some(JobKind::Export { .. })) => "another export",
+            (_, Some(JobKind::Salvage(_))) => "a salvage",
+            _ => "another restore or import",
         };
         return Err(BackupError::Transient(format!("{name} is running")));
     }

@@ -1,5 +1,5 @@
-//! The coordinator of a restore, an import, an export or a salvage. A cluster runs one job at a time, and the next
-//! coordinator starts an interrupted one again.
+//! The coordinator of a restore, an import, an export or a salvage. A cluster runs one job of each [`JobSlot`] at a time,
+//! and the next coordinator starts an interrupted one again.
 //!
 //! Invariant: a restored token exists only if its tables will be published, and they are published only once every token
 //! is loaded or has expired. A repeated transaction needs both the names and the token.
@@ -20,6 +20,7 @@ use crate::jobs::loading::{
 use crate::jobs::owners::{JobOwners, claim_temporary_directory};
 use crate::jobs::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::jobs::salvage::{StagedSalvage, wait_for_renewal};
+use crate::jobs::scope::RestoreScope;
 use crate::jobs::task::JobTask;
 use crate::jobs::task_memory::fetch_task_bytes;
 use crate::{BackupError, Host, JobStatus, Location, Result};
@@ -30,11 +31,34 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::RefCell, pin::pin, time::Duration};
 
-pub(crate) const JOB_STATE_NAME: &str = "job";
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A job fails after this many runs that ended with a transient error.
 const MAX_FAILURE_COUNT: u32 = 5;
+
+/// An export creates no table, so it has a state of its own and never keeps a restore waiting.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum JobSlot {
+    /// Restores, imports and salvages, and an export that an earlier release has started.
+    Load,
+    Export,
+}
+
+impl JobSlot {
+    pub fn get_state_name(self) -> &'static str {
+        match self {
+            Self::Load => "job",
+            Self::Export => "export",
+        }
+    }
+
+    pub fn get_cleanup_state_name(self) -> &'static str {
+        match self {
+            Self::Load => "job-cleanup",
+            Self::Export => "export-cleanup",
+        }
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum JobKind {
@@ -44,6 +68,8 @@ pub(crate) enum JobKind {
         /// The archived tables whose time to live is not restored.
         #[serde(default)]
         unexpiring_table_ids: BTreeSet<TableId>,
+        #[serde(default)]
+        scope: RestoreScope,
     },
     Import {
         source: Location,
@@ -118,8 +144,9 @@ impl Progress {
 
     async fn run_merges(&self, host: &impl Host, source: &Location, merges: Vec<MergeTask>) -> Result<Vec<DataFile>> {
         let tasks = merges.into_iter().map(JobTask::Merge).collect();
-        let files: Vec<Option<DataFile>> = self.run_phase(host, "writing the items", source, tasks).await?;
-        Ok(files.into_iter().flatten().collect())
+        let results: Vec<(u64, Option<DataFile>)> = self.run_phase(host, "writing the items", source, tasks).await?;
+        self.status.borrow_mut().item_count = Some(results.iter().map(|(item_count, _)| item_count).sum());
+        Ok(results.into_iter().filter_map(|(_, file)| file).collect())
     }
 }
 
@@ -135,9 +162,11 @@ impl JobKind {
     /// Returns the tables that the job creates, with their ids in the archive.
     pub async fn list_new_tables(&self, host: &impl Host) -> Result<Vec<(TableId, NewTable)>> {
         Ok(match self {
-            Self::Restore { point, table_suffix, unexpiring_table_ids } => {
+            Self::Restore { point, table_suffix, unexpiring_table_ids, scope } => {
                 let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
-                let tables = manifest.list_tables(point.point).0.into_iter().map(|table| {
+                let tables =
+                    manifest.list_tables(point.point).0.into_iter().filter(|table| scope.contains_table(table));
+                let tables = tables.map(|table| {
                     let key_schema = table.key_schema.clone();
                     let mut settings = table.settings.clone();
                     settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
@@ -153,13 +182,15 @@ impl JobKind {
 
     async fn run_tasks(&self, host: &impl Host, job_id: u64, progress: &Progress) -> Result<()> {
         match self {
-            Self::Restore { point, .. } => {
+            Self::Restore { point, scope, .. } => {
+                let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
+                let ranges = scope.list_ranges(&manifest.list_tables(point.point).0)?;
                 let mut table_ids = BTreeMap::new();
                 for (archived_id, table) in self.list_new_tables(host).await? {
                     table_ids.insert(archived_id, table.create_hidden(host, job_id).await?);
                 }
                 let sinks = table_ids.iter().map(|(&archived_id, &id)| (archived_id, Sink::Table(id))).collect();
-                let merges = point.plan_merges(host, &sinks, progress).await?;
+                let merges = point.plan_merges(host, &ranges, &sinks, progress).await?;
                 let count_merges = |id| merges.iter().filter(|merge| merge.get_table_id() == id).count();
                 spread_tables(host, table_ids.into_iter().map(|(archived_id, id)| (id, count_merges(archived_id))))
                     .await;
@@ -168,7 +199,8 @@ impl JobKind {
             Self::Import { source, table } => import_table(host, job_id, source, table, progress).await,
             Self::Export { point, table_id, destination, directory } => {
                 let sink = Sink::Export { destination: destination.clone(), directory: directory.clone() };
-                let merges = point.plan_merges(host, &[(*table_id, sink)].into(), progress).await?;
+                let merges =
+                    point.plan_merges(host, &[table_id.get_range()], &[(*table_id, sink)].into(), progress).await?;
                 let files = progress.run_merges(host, &point.source, merges).await?;
                 write_manifests(host, destination, directory, point.point, files).await
             }
@@ -215,6 +247,7 @@ async fn track_progress(
     let mut tasks = pin!(work(&progress));
     loop {
         if let Either::Left((result, _)) = select(tasks.as_mut(), pin!(host.sleep(PROGRESS_INTERVAL))).await {
+            state.value.status.item_count = progress.status.borrow().item_count;
             return Ok(result);
         }
         state.value.status = progress.status.borrow().clone();
@@ -257,6 +290,9 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         state.value.is_filled = true;
         state.save(host).await?;
     }
+    if matches!(kind, JobKind::Export { .. }) {
+        return Ok(());
+    }
     if !state.value.is_committed {
         let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
         reserve_names(host, job_id, &tables).await?;
@@ -265,8 +301,8 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
     }
     // A token stands for the tables of the original names, all of them.
     let token_result = match kind {
-        JobKind::Restore { point, table_suffix, .. }
-            if table_suffix.is_empty() && state.value.status.omitted_tables.is_empty() =>
+        JobKind::Restore { point, table_suffix, scope, .. }
+            if table_suffix.is_empty() && scope.has_all_tables() && state.value.status.omitted_tables.is_empty() =>
         {
             let load_tokens = async |progress: &Progress| {
                 retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase).await).await
@@ -287,11 +323,14 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
 }
 
 /// Runs the current job to its end, or else deletes the tables that failed jobs have left.
-pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
+pub(crate) async fn run_job(host: &impl Host, slot: JobSlot, mut state: StoredState<Job>) -> Result<()> {
     claim_temporary_directory(host, &mut state).await?;
     let Some(kind) = state.value.kind.clone() else {
-        finish_first_deletion(host, &mut state).await?;
-        return delete_abandoned_tables(host, state.value.status.job_id).await;
+        finish_first_deletion(host, slot, &mut state).await?;
+        return match slot {
+            JobSlot::Load => delete_abandoned_tables(host, state.value.status.job_id).await,
+            JobSlot::Export => Ok(()),
+        };
     };
     if state.value.is_unfinished_salvage() {
         return wait_for_renewal(host, state).await;
@@ -311,10 +350,10 @@ pub(crate) async fn run_job(host: &impl Host, mut state: StoredState<Job>) -> Re
         return state.save(host).await;
     }
     if let Some(point) = kind.get_point() {
-        schedule_cleanup(host, state.value.status.job_id, point).await?;
+        schedule_cleanup(host, slot, state.value.status.job_id, point).await?;
     }
     state.value.finish(result.err().map(|error| error.to_string()));
     state.value.is_deleting_objects = kind.get_point().is_some();
     state.save(host).await?;
-    finish_first_deletion(host, &mut state).await
+    finish_first_deletion(host, slot, &mut state).await
 }

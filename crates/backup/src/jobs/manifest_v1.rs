@@ -4,6 +4,7 @@
 //! empty one if it was deleted before the manifest's round, and named the seconds by one wall clock.
 
 use crate::format::manifest::{Manifest, parse_name_numbers};
+use crate::jobs::scope::RestoreScope;
 use crate::jobs::selection::{ManifestSeconds, Selection};
 use crate::{Archive, BackupError, Result, format_unix_time};
 use coppicedb_model::TableId;
@@ -74,7 +75,8 @@ impl Selection {
         &mut self,
         archive: &impl Archive,
         manifests: &ManifestSeconds,
-        exported_id: Option<TableId>,
+        scope: &RestoreScope,
+        is_export: bool,
     ) -> Result<BTreeSet<TableId>> {
         if self.manifest.header.is_some() {
             return Ok(BTreeSet::new());
@@ -87,7 +89,7 @@ impl Selection {
         let later_names = names.filter(|name| get_number(name) > self.manifest.number).take(LATER_MANIFEST_COUNT);
         let earlier = read_manifests(archive, Vec::from_iter(earlier_name)).await?;
         let later = read_manifests(archive, later_names.collect()).await?;
-        Ok(self.compare_manifests(earlier.first(), &later, exported_id))
+        Ok(self.compare_manifests(earlier.first(), &later, scope, is_export))
     }
 
     /// Reports what no manifest of that version has, and a step of its clock.
@@ -110,15 +112,16 @@ impl Selection {
         &mut self,
         earlier: Option<&Manifest>,
         later: &[Manifest],
-        exported_id: Option<TableId>,
+        scope: &RestoreScope,
+        is_export: bool,
     ) -> BTreeSet<TableId> {
         let (earlier, own) = (earlier.map(ManifestTables::new), ManifestTables::new(&self.manifest));
         let later: Vec<_> = later.iter().map(ManifestTables::new).collect();
         let mut tables = self.manifest.list_tables(self.point).0;
-        tables.retain(|table| exported_id.is_none_or(|id| id == table.id));
+        tables.retain(|table| scope.contains_table(table));
         let [mut changed, mut expiring, mut deleted, mut recent] = [const { Vec::new() }; 4];
         for table in tables {
-            if exported_id.is_none() && own.tables[&table.id].1 != self.point.unix_seconds {
+            if !is_export && own.tables[&table.id].1 != self.point.unix_seconds {
                 let earlier_settings =
                     earlier.as_ref().and_then(|earlier| Some(&earlier.tables.get(&table.id)?.0.settings));
                 let attribute = &table.settings.time_to_live_attribute;
@@ -158,6 +161,7 @@ mod tests {
     use super::*;
     use crate::format::block::Block;
     use crate::format::manifest::{Base, RestorePoint};
+    use crate::jobs::scope::RestoreScope;
     use crate::jobs::selection::RestoreDiagnostics;
     use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
     use coppicedb_protocol::{GroupId, LogPosition, TableSettings};
@@ -214,7 +218,7 @@ mod tests {
     fn check_point(earlier: &Manifest, manifest: Manifest, later: Manifest, unix_seconds: u64) -> (bool, String) {
         let point = RestorePoint { unix_seconds, timestamp: Timestamp(unix_seconds * 10) };
         let mut selection = build_selection(point, manifest);
-        let table_ids = selection.compare_manifests(Some(earlier), &[later], None);
+        let table_ids = selection.compare_manifests(Some(earlier), &[later], &RestoreScope::default(), false);
         (table_ids.contains(&TABLE_ID), selection.diagnostics.uncertainties.join("; "))
     }
 
@@ -245,7 +249,10 @@ mod tests {
             [1..=5, 6..=10, 11..=15].map(|seconds| build_manifest(seconds.clone(), 99, find_attribute(*seconds.end())));
         let mut selection = build_selection(manifest.points[2], manifest);
         selection.report_format_limits();
-        assert!(selection.compare_manifests(Some(&earlier), &[later], None).is_empty(), "no manifest shows the change");
+        assert!(
+            selection.compare_manifests(Some(&earlier), &[later], &RestoreScope::default(), false).is_empty(),
+            "no manifest shows the change"
+        );
         assert!(selection.diagnostics.warnings.concat().contains("changed and changed back"));
     }
 
@@ -270,7 +277,7 @@ mod tests {
         let check_table = |later: &[Manifest]| {
             let manifest = build_manifest(6..=10, 10, None);
             let mut selection = build_selection(manifest.points[2], manifest);
-            selection.compare_manifests(Some(&build_manifest(1..=5, 0, None)), later, None);
+            selection.compare_manifests(Some(&build_manifest(1..=5, 0, None)), later, &RestoreScope::default(), false);
             selection.diagnostics
         };
         // Only a later manifest shows the deletion.

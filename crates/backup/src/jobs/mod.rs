@@ -13,6 +13,7 @@ mod owners;
 mod parts;
 mod replay;
 pub(crate) mod salvage;
+pub(crate) mod scope;
 pub(crate) mod selection;
 mod sorting;
 pub(crate) mod task;

@@ -144,8 +144,8 @@ impl MergeTask {
             + log_bytes.min(MAX_HELD_STEP_COUNT * self.step_bytes)
     }
 
-    /// Returns the file, if the sink is an export.
-    pub async fn merge_range(self, host: &impl Host, archive: &impl Archive) -> Result<Option<DataFile>> {
+    /// Returns the number of items, and their file if the sink is an export.
+    pub async fn merge_range(self, host: &impl Host, archive: &impl Archive) -> Result<(u64, Option<DataFile>)> {
         let Self { range, timestamp, base_files, log_blocks, step_bytes, sink } = self;
         let files = read_blocks(archive, &base_files.into_iter().map(|file| file.block).collect::<Vec<_>>()).await?;
         let mut replay = host.run_blocking(move || Replay::new(range, timestamp, &files)).await;
@@ -154,14 +154,15 @@ impl MergeTask {
             replay = host.run_blocking(move || replay.apply_log(&log, unread_sequence)).await;
         }
         let items = host.run_blocking(move || replay.into_items()).await?;
+        let item_count = items.len() as u64;
         match sink {
             Sink::Table(table_id) => {
                 let prefix = table_id.0.to_be_bytes();
                 let move_item = |(key, item): (Key, Item)| (Key::from_parts(&[&prefix, &key[prefix.len()..]]), item);
-                load_items(host, items.into_iter().map(move_item)).await.map(|()| None)
+                load_items(host, items.into_iter().map(move_item)).await.map(|()| (item_count, None))
             }
             Sink::Export { destination, directory } => {
-                write_data_file(host, &destination, &directory, items).await.map(Some)
+                write_data_file(host, &destination, &directory, items).await.map(|file| (item_count, Some(file)))
             }
         }
     }
@@ -178,18 +179,26 @@ pub(crate) struct ArchivedPoint {
 }
 
 impl ArchivedPoint {
-    /// Sorts the log, and returns the tasks that send each table's items to its sink.
+    /// Sorts the log, and returns the tasks that send the items of `ranges`, which are disjoint and ascend, to their tables' sinks.
     pub async fn plan_merges(
         &self,
         host: &impl Host,
+        ranges: &[KeyRange],
         sinks: &BTreeMap<TableId, Sink>,
         progress: &Progress,
     ) -> Result<Vec<MergeTask>> {
+        let Some((first_range, last_range)) = ranges.first().zip(ranges.last()) else { return Ok(Vec::new()) };
+        let outer_range = KeyRange { start: first_range.start.clone(), end: last_range.end.clone() };
         let task_bytes = progress.task_bytes;
         let archive = host.open_archive(&self.source)?;
         let (base, segments) =
-            read_manifest_chain(host, &archive, &self.manifest_name, |_| Timestamp::default()).await?;
-        let base_files: Vec<RangeBlock> = base.index.read_value(&archive).await?;
+            read_manifest_chain(host, &archive, &self.manifest_name, Some(ranges.into()), |_| Timestamp::default())
+                .await?;
+        let mut base_files: Vec<RangeBlock> = base.index.read_value(&archive).await?;
+        base_files.retain(|file| {
+            let next_range = ranges.get(ranges.partition_point(|range| range.end <= file.range.start));
+            next_range.is_some_and(|range| range.start < file.range.end)
+        });
         let timestamp = self.point.timestamp;
         let run_sorts = async |tasks: Vec<SortTask>| {
             let tasks = tasks.into_iter().map(JobTask::Sort).collect();
@@ -200,10 +209,9 @@ impl ArchivedPoint {
             output_directory: self.temporary_directory.clone(),
             block_bytes: task_bytes / BLOCKS_PER_TASK,
         };
-        let log_blocks = sort.sort_segments(segments, &base_files, task_bytes, run_sorts).await?;
+        let log_blocks = sort.sort_segments(segments, outer_range, &base_files, task_bytes, run_sorts).await?;
 
-        let table_ranges: Vec<_> = sinks.keys().map(|table_id| table_id.get_range()).collect();
-        let ranges = divide_ranges(&table_ranges, &base_files, &log_blocks, task_bytes);
+        let ranges = divide_ranges(ranges, &base_files, &log_blocks, task_bytes);
         let inputs = assign_blocks(&ranges, &base_files).into_iter().zip(assign_blocks(&ranges, &log_blocks));
         let create_merge = |(range, (base_files, log_blocks)): (KeyRange, _)| {
             let sink = sinks[&TableId::from_key(&range.start)].clone();

@@ -6,7 +6,7 @@
 use crate::cluster::requests::create_system_table;
 use crate::cluster::state::{StoredState, open_state_table};
 use crate::jobs::commands::check_new_table;
-use crate::jobs::job::{JOB_STATE_NAME, Job, JobKind};
+use crate::jobs::job::{Job, JobKind, JobSlot};
 use crate::jobs::loading::{NewTable, build_loaded_item, delete_abandoned_tables, load_items, spread_table};
 use crate::jobs::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, JobStatus, Result};
@@ -101,7 +101,8 @@ fn format_token_record_name(index: u64) -> String {
 }
 
 pub(crate) async fn execute_step(host: &impl Host, job_id: u64, step: SalvageStep) -> Result<JobStatus> {
-    let mut state = StoredState::<Job>::load(host, open_state_table(host).await?, JOB_STATE_NAME).await?;
+    let mut state =
+        StoredState::<Job>::load(host, open_state_table(host).await?, JobSlot::Load.get_state_name()).await?;
     let job = &mut state.value;
     if job.status.job_id != job_id {
         return Err(BackupError::Permanent(format!("another job has replaced the salvage with job_id={job_id}")));

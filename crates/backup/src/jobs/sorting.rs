@@ -7,7 +7,7 @@ use crate::format::block::{Block, RangeBlock, divide_into_batches, iterate_recor
 use crate::jobs::parts::{assign_blocks, divide_ranges};
 use crate::{Archive, Host, Result};
 use bytes::Bytes;
-use coppicedb_model::{Key, KeyRange, TableId, WriteKind, get_next_key};
+use coppicedb_model::{Key, KeyRange, WriteKind, get_next_key};
 use coppicedb_protocol::{ChangeRecord, Timestamp};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
@@ -109,19 +109,18 @@ impl SortTask {
 }
 
 impl LogSort {
-    /// Returns the blocks of the sorted runs of `segments`. `run_tasks` returns its results in the order of its tasks.
+    /// Returns the blocks of the sorted runs of `range` in `segments`. `run_tasks` returns its results in the order of its tasks.
     pub async fn sort_segments(
         &self,
         segments: Vec<Block>,
+        range: KeyRange,
         base_files: &[RangeBlock],
         task_bytes: u64,
         run_tasks: impl AsyncFn(Vec<SortTask>) -> Result<Vec<Vec<LogBlock>>>,
     ) -> Result<Vec<LogBlock>> {
         let create_task = |(range, blocks)| SortTask { blocks, range, sort: self.clone() };
         let batches = divide_into_batches(segments, task_bytes, |segment| segment.size_bytes);
-        // The ledger's records are tokens, which need no order.
-        let item_range = KeyRange { start: TableId::LEDGER.get_range().end, end: KeyRange::ALL.end };
-        let mut runs = run_tasks(std::iter::repeat(item_range).zip(batches).map(create_task).collect()).await?;
+        let mut runs = run_tasks(std::iter::repeat(range).zip(batches).map(create_task).collect()).await?;
         // No range divides the blocks of one key, so one task of a pass would have to hold all of them.
         let mut single_key_blocks = Vec::new();
         loop {
@@ -189,7 +188,8 @@ mod tests {
         };
         let sort = LogSort { timestamp, output_directory: String::new(), block_bytes: BLOCK_BYTES as u64 };
         let run_tasks = async |tasks: Vec<_>| Ok(tasks.into_iter().map(run_task).collect());
-        let blocks = sort.sort_segments(segments, &[], TASK_BYTES, run_tasks).now_or_never().unwrap().unwrap();
+        let blocks =
+            sort.sort_segments(segments, KeyRange::ALL, &[], TASK_BYTES, run_tasks).now_or_never().unwrap().unwrap();
 
         let ranges = divide_ranges(&[KeyRange::ALL], &[], &blocks, TASK_BYTES);
         let mut timestamps = Vec::new();

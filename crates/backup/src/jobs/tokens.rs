@@ -154,7 +154,8 @@ impl ArchivedPoint {
             ordered_timestamps.extend(&manifest.ordered_timestamps);
             ages.add_earlier_points(&manifest.points)
         };
-        read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, find_min_sequence).await?;
+        read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, None, find_min_sequence)
+            .await?;
         let batches = divide_into_batches(segments, progress.task_bytes, |(segment, _)| segment.size_bytes);
         let task_count = batches.len();
         let tasks = batches.into_iter().map(|batch| {

@@ -6,7 +6,9 @@ use crate::report::{format_backup_status, format_count};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use coppicedb_api::Credentials;
-use coppicedb_backup::{JobStatus, Location, Request, S3Access, format_unix_ms, format_unix_time, parse_unix_time};
+use coppicedb_backup::{
+    JobStatus, Location, Request, RestoreScope, S3Access, format_unix_ms, format_unix_time, parse_unix_time,
+};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -93,6 +95,12 @@ pub struct RestoreOptions {
     /// Text to append to the name of each table
     #[arg(long, env = "COPPICE_TABLE_SUFFIX", value_name = "TEXT", default_value = "", allow_hyphen_values = true)]
     table_suffix: String,
+    /// Restore only this table; can be repeated [default: all tables]
+    #[arg(long = "table", env = "COPPICE_TABLE", value_name = "NAME")]
+    tables: Vec<String>,
+    /// Restore only the items with this hash key: a string, a number, or Base64 for a binary key; can be repeated
+    #[arg(long = "hash-key", env = "COPPICE_RESTORE_HASH_KEY", value_name = "VALUE", allow_negative_numbers = true)]
+    hash_keys: Vec<String>,
     #[command(flatten)]
     client: ClientOptions,
     #[command(flatten)]
@@ -100,10 +108,13 @@ pub struct RestoreOptions {
 }
 
 pub fn restore_tables(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { source, time, allow_uncertain, table_suffix, client, s3 } = options;
-    let request = Request::Restore { source: s3.build_location(source)?, time, allow_uncertain, table_suffix };
+    let RestoreOptions { source, time, allow_uncertain, table_suffix, tables, hash_keys, client, s3 } = options;
+    let scope = RestoreScope { tables: tables.into_iter().collect(), hash_keys: hash_keys.into_iter().collect() };
+    let request = Request::Restore { source: s3.build_location(source)?, time, allow_uncertain, table_suffix, scope };
     run_job(&client, &request, |job| {
-        format!("Restored {} as of {}", format_count(job.table_count, "table", "tables"), format_job_time(job))
+        let items = job.item_count.map(|count| format!("\nThe result has {}", format_count(count, "item", "items")));
+        let tables = format_count(job.table_count, "table", "tables");
+        format!("Restored {tables} as of {}{}", format_job_time(job), items.unwrap_or_default())
     })
 }
 
@@ -213,10 +224,15 @@ fn format_order_warning(job: &JobStatus) -> String {
 
 /// Shows the progress of `job` on standard error, and returns its last status if it succeeds.
 pub(super) fn wait_for_job(client: &AdminClient, job: JobStatus) -> Result<JobStatus> {
-    poll_job(client, job, ENDPOINT_TIMEOUT)
+    poll_job(client, &Request::JobStatus, job, ENDPOINT_TIMEOUT)
 }
 
-fn poll_job(client: &AdminClient, mut job: JobStatus, endpoint_timeout: Duration) -> Result<JobStatus> {
+fn poll_job(
+    client: &AdminClient,
+    status_request: &Request,
+    mut job: JobStatus,
+    endpoint_timeout: Duration,
+) -> Result<JobStatus> {
     // Several polls fit in the timeout, so that a load balancer can choose another node.
     let client = client.with_request_timeout(endpoint_timeout / 4);
     let job_id = job.job_id;
@@ -224,7 +240,7 @@ fn poll_job(client: &AdminClient, mut job: JobStatus, endpoint_timeout: Duration
     let mut printed_at = Instant::now();
     while !job.is_finished {
         std::thread::sleep(POLL_INTERVAL);
-        match client.fetch_response(&Request::JobStatus) {
+        match client.fetch_response(status_request) {
             Ok(status) => job = status,
             Err(_) if answered_at.elapsed() < endpoint_timeout => continue,
             Err(error) => return Err(error.context("the job continues in the cluster, but its state is unknown")),
@@ -245,7 +261,9 @@ fn poll_job(client: &AdminClient, mut job: JobStatus, endpoint_timeout: Duration
 /// Starts a job, waits for it, and prints its result.
 fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(&JobStatus) -> String) -> Result<()> {
     let client = AdminClient::from_options(options)?;
-    let job = wait_for_job(&client, client.fetch_response(request)?)?;
+    let status_request =
+        if matches!(request, Request::Export { .. }) { Request::ExportStatus } else { Request::JobStatus };
+    let job = poll_job(&client, &status_request, client.fetch_response(request)?, ENDPOINT_TIMEOUT)?;
     let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) + &format_bounds(&job) };
     writeln!(stdout(), "{text}")?;
     job.diagnostics.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
@@ -292,7 +310,7 @@ mod tests {
         let client = AdminClient::new(&format!("http://{}", listener.local_addr().unwrap()), None, None).unwrap();
         let (sender, receiver) = std::sync::mpsc::channel();
         std::thread::spawn(move || {
-            sender.send(poll_job(&client, JobStatus::default(), Duration::from_secs(1))).is_ok()
+            sender.send(poll_job(&client, &Request::JobStatus, JobStatus::default(), Duration::from_secs(1))).is_ok()
         });
         let error = receiver.recv_timeout(Duration::from_secs(30)).expect("the wait ends").unwrap_err();
         assert!(error.to_string().contains("its state is unknown"), "error={error:#}");

@@ -114,6 +114,9 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
         OperatorRequest::Backup(BackupRequest::Import { table, .. } | BackupRequest::Export { table, .. }) => {
             Some(table.clone())
         }
+        OperatorRequest::Backup(BackupRequest::Restore { scope, .. }) => {
+            Some(Vec::from_iter(scope.tables.clone()).join(","))
+        }
         OperatorRequest::Backup(_) => Some(String::new()),
         OperatorRequest::IndexCheck(_) => None,
     }
@@ -161,7 +164,9 @@ fn check_init_token(
 /// A request that is not listed here needs an admin.
 fn get_required_role(request: &OperatorRequest) -> Role {
     match request {
-        OperatorRequest::Backup(BackupRequest::BackupStatus | BackupRequest::JobStatus)
+        OperatorRequest::Backup(
+            BackupRequest::BackupStatus | BackupRequest::JobStatus | BackupRequest::ExportStatus,
+        )
         | OperatorRequest::Admin(
             AdminRequest::Health
             | AdminRequest::Status

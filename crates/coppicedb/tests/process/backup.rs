@@ -194,3 +194,33 @@ fn test_trade_that_is_repeated_after_a_restore_applies_once() {
     let items = client.call_operation("Scan", &json!({ "TableName": "wallets", "ConsistentRead": true })).unwrap();
     assert_eq!(items["Items"][0]["gold"]["N"], "300");
 }
+
+#[test]
+fn test_deleted_table_and_one_hash_key_are_restored_beside_the_other_tables() {
+    let cluster = Cluster::start_default();
+    let mut client = cluster.create_client();
+    let items = ["-1", "2"].map(|id| json!({ "id": { "N": id } }));
+    for name in ["wallets", "guilds"] {
+        client.create_table(name);
+        client.call_operation("PutItem", &json!({ "TableName": name, "Item": items[0] })).unwrap();
+    }
+    let path = start_backup(&cluster);
+    wait_until_archived(&cluster);
+    client.call_operation("PutItem", &json!({ "TableName": "wallets", "Item": items[1] })).unwrap();
+    wait_until_archived(&cluster);
+    let time = &cluster.query_json(1, "backup status")["latest_restorable_time"];
+    client.call_operation("DeleteTable", &json!({ "TableName": "wallets" })).unwrap();
+    let table = json!({ "TableName": "wallets" });
+    wait_until("the table is deleted", || client.call_operation("DescribeTable", &table).is_err());
+
+    let restore = format!("restore --source file://{} --time {time} --table wallets", path.display());
+    let run_restore = |flags: &str| cluster.query_json(0, &format!("{restore} {flags}"))["item_count"].clone();
+    assert_eq!(run_restore(""), 2);
+    assert_eq!(client.call_operation("Scan", &table).unwrap()["Count"], 2);
+    assert_eq!(run_restore("--table guilds --hash-key -1 --hash-key -1.0 --table-suffix -one"), 2);
+    for name in ["wallets-one", "guilds-one"] {
+        assert_eq!(client.call_operation("Scan", &json!({ "TableName": name })).unwrap()["Items"], json!([items[0]]));
+    }
+    let endpoint = format_endpoint(&cluster, 0);
+    cluster.sandbox.expect_failure(&format!("{restore} --hash-key ann --table-suffix -x {endpoint}"), "does not fit");
+}

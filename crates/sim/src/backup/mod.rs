@@ -35,7 +35,13 @@ fn build_location() -> Location {
 }
 
 fn build_restore(time: Option<u64>, table_suffix: &str, allow_uncertain: bool) -> Request {
-    Request::Restore { source: build_location(), time, allow_uncertain, table_suffix: table_suffix.into() }
+    Request::Restore {
+        source: build_location(),
+        time,
+        allow_uncertain,
+        table_suffix: table_suffix.into(),
+        scope: Default::default(),
+    }
 }
 
 /// Checks both `bounds` of the restore point `cut` against the true times at which the clients saw their `writes`.
@@ -129,8 +135,12 @@ impl BackupCheck {
     }
 
     async fn wait_for_job(&self) -> Result<JobStatus> {
+        self.poll_job(Request::JobStatus).await
+    }
+
+    async fn poll_job(&self, status_request: Request) -> Result<JobStatus> {
         loop {
-            match self.execute_request(Request::JobStatus).await? {
+            match self.execute_request(status_request.clone()).await? {
                 Response::Job(JobStatus { error: Some(error), .. }) => bail!("a restore failed: {error}"),
                 Response::Job(job) if job.is_finished => return Ok(job),
                 response => tracing::debug!(?response),

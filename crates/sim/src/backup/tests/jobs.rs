@@ -466,7 +466,7 @@ fn test_export_that_continues_on_larger_caches_writes_each_item_once() {
             check.simulation.sleep_for(POLL_INTERVAL).await;
         }
         check.restart_cluster(|| check.host.cache_limit_bytes.set(Some(1 << 30))).await;
-        check.wait_for_job().await?;
+        check.poll_job(Request::ExportStatus).await?;
         let objects = check.host.archive.objects.borrow();
         let (_, file_list) =
             objects.iter().find(|(name, _)| name.ends_with("manifest-files.json")).context("no list")?;
@@ -499,7 +499,8 @@ fn test_import_verifies_the_checksums_of_its_manifests() {
         check
             .execute_request(Request::Export { source: None, time: None, allow_uncertain: false, table, destination })
             .await?;
-        let directory = check.wait_for_job().await?.directory.context("the export has no directory")?;
+        let directory =
+            check.poll_job(Request::ExportStatus).await?.directory.context("the export has no directory")?;
         let key_schema = check.find_table(TABLE_NAME).await?.context("no table")?.key_schema.clone();
         let exported_objects = check.host.archive.objects.borrow().clone();
         // The list of an empty table's files is empty.

@@ -8,6 +8,7 @@ mod foreign_objects;
 mod histories;
 mod jobs;
 mod order;
+mod partial_restores;
 mod points;
 mod retention;
 mod salvage;

@@ -9,7 +9,7 @@ impl BackupCheck {
         source.url.push('/');
         let source = (case == "trailing slash").then_some(source);
         self.execute_request(Request::Export { source, time, allow_uncertain: false, table, destination }).await?;
-        let warnings = self.wait_for_job().await?.diagnostics.warnings;
+        let warnings = self.poll_job(Request::ExportStatus).await?.diagnostics.warnings;
         ensure!(warnings.len() == expected_count, "case={case} has warnings={warnings:?}");
         Ok(())
     }
