@@ -8,6 +8,7 @@ use std::{fmt, fs, io};
 
 const ID_SETTING: &str = "aws_access_key_id";
 const SECRET_SETTING: &str = "aws_secret_access_key";
+const TOKEN_SETTING: &str = "aws_session_token";
 const ROLE_SETTING: &str = "role";
 const TABLES_SETTING: &str = "tables";
 
@@ -23,6 +24,15 @@ pub struct AccessKey {
 impl fmt::Debug for AccessKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_struct("AccessKey").field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+#[derive(Clone, PartialEq)]
+struct AccessToken(String);
+
+impl fmt::Debug for AccessToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("AccessToken").finish_non_exhaustive()
     }
 }
 
@@ -47,6 +57,7 @@ struct Profile {
     name: String,
     key: AccessKey,
     permissions: Permissions,
+    session_token: Option<AccessToken>,
 }
 
 #[derive(Default)]
@@ -54,12 +65,13 @@ struct Section<'a> {
     name: &'a str,
     id: Option<&'a str>,
     secret: Option<&'a str>,
+    session_token: Option<&'a str>,
     role: Option<&'a str>,
     tables: Option<&'a str>,
 }
 
 impl Credentials {
-    /// Reads a credentials file. Settings other than the key id, the secret, the role and the tables are skipped.
+    /// Reads a credentials file. Settings other than the key id, the secret, its token, the role and the tables are skipped.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
         Self::parse_file(path, &read_text(path)?)
     }
@@ -85,7 +97,7 @@ impl Credentials {
 
     fn parse(text: &str) -> Result<Self, String> {
         let mut credentials = Self { profiles: Vec::new() };
-        for Section { name, id, secret, role, tables } in parse_sections(text)? {
+        for Section { name, id, secret, session_token, role, tables } in parse_sections(text)? {
             let key = match (id, secret) {
                 (Some(id), Some(secret)) => AccessKey { id: id.into(), secret: secret.into() },
                 (None, None) => continue,
@@ -104,7 +116,12 @@ impl Credentials {
                     key.id
                 ));
             }
-            credentials.profiles.push(Profile { name: name.into(), key, permissions });
+            credentials.profiles.push(Profile {
+                name: name.into(),
+                key,
+                permissions,
+                session_token: session_token.map(|token| AccessToken(token.into())),
+            });
         }
         if credentials.profiles.is_empty() {
             return Err(format!("no profile has {ID_SETTING} and {SECRET_SETTING}"));
@@ -115,6 +132,11 @@ impl Credentials {
     /// Returns the key with the given id, and its permissions.
     pub fn find_key(&self, id: &str) -> Option<(&AccessKey, &Permissions)> {
         self.profiles.iter().find(|profile| profile.key.id == id).map(|profile| (&profile.key, &profile.permissions))
+    }
+
+    /// Returns the token of the key with the given id, if AWS has issued it as a temporary one.
+    pub fn find_session_token(&self, id: &str) -> Option<&str> {
+        Some(&self.profiles.iter().find(|profile| profile.key.id == id)?.session_token.as_ref()?.0)
     }
 
     /// Returns the key of a profile. The name is case-insensitive.
@@ -150,6 +172,7 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
             let (setting, target) = match setting.trim().to_ascii_lowercase().as_str() {
                 ID_SETTING => (ID_SETTING, &mut section.id),
                 SECRET_SETTING => (SECRET_SETTING, &mut section.secret),
+                TOKEN_SETTING if !value.is_empty() => (TOKEN_SETTING, &mut section.session_token),
                 ROLE_SETTING => (ROLE_SETTING, &mut section.role),
                 TABLES_SETTING => (TABLES_SETTING, &mut section.tables),
                 // Skipping a misspelled setting would give the key every table, or make it an administrator's.

@@ -38,7 +38,8 @@ pub struct Location {
 }
 
 /// How an S3-compatible store is reached. The debug output has no secret.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 #[allow(missing_docs)]
 pub struct S3Access {
     /// `None` selects Amazon's endpoint for `region`.
@@ -46,6 +47,13 @@ pub struct S3Access {
     pub region: String,
     pub access_key_id: String,
     pub secret_access_key: String,
+    pub session_token: Option<String>,
+    /// Each node uses the credentials of its environment or its instance in place of the key.
+    pub uses_node_credentials: bool,
+    /// The value of `x-amz-server-side-encryption`. `None` leaves it to the bucket.
+    pub encryption: Option<String>,
+    /// Selects the encryption `aws:kms` with this key.
+    pub kms_key_id: Option<String>,
 }
 
 impl fmt::Debug for S3Access {

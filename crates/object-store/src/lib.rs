@@ -1,18 +1,18 @@
 //! Archives in a directory or an S3-compatible store. Requests run on threads of their own, so they delay no client.
-//!
-//! Invariant: only the credentials of a [`Location`] are used, never those of the environment or of a metadata service.
 
+mod bucket;
+mod clock_correction;
 mod listing;
 
+use bucket::{has_valid_address, open_bucket};
 use bytes::Bytes;
 use coppicedb_backup::{Archive, BackupError, Location, ObjectInfo, Result, S3Access};
 use futures_util::TryStreamExt;
 use listing::{Listing, ListingRoot, check_file_result};
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientOptions, Error, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{Error, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
@@ -58,45 +58,18 @@ pub struct ObjectArchive {
     upload_rate: Arc<AtomicU64>,
 }
 
-#[allow(deprecated, reason = "the provider is deprecated only because it has no post-quantum key exchange")]
-fn open_bucket(
-    bucket_and_prefix: &str,
+fn open_prefix(
+    bucket: &str,
+    prefix: &str,
     access: &S3Access,
 ) -> object_store::Result<(Arc<dyn ObjectStore>, ListingRoot)> {
-    tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
-    let (bucket, prefix) = bucket_and_prefix.split_once('/').unwrap_or((bucket_and_prefix, ""));
-    let mut builder = AmazonS3Builder::new()
-        .with_client_options(ClientOptions::new().with_timeout_disabled())
-        .with_bucket_name(bucket)
-        .with_region(&access.region)
-        .with_access_key_id(&access.access_key_id)
-        .with_secret_access_key(&access.secret_access_key)
-        .with_retry(RetryConfig { retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() });
-    if let Some(endpoint) = &access.endpoint {
-        builder = builder.with_endpoint(endpoint).with_allow_http(endpoint.starts_with("http://"));
-    }
-    let (bucket, prefix) = (builder.build()?, Path::parse(prefix)?);
+    let (bucket, prefix) = (open_bucket(bucket, access, |name| std::env::var(name).ok())?, Path::parse(prefix)?);
     Ok((Arc::new(PrefixStore::new(bucket.clone(), prefix.clone())), ListingRoot::Bucket { bucket, prefix }))
 }
 
 fn open_directory(path: &str) -> object_store::Result<(Arc<dyn ObjectStore>, ListingRoot)> {
     let store = PrefixStore::new(LocalFileSystem::new().with_fsync(true), Path::parse(path)?);
     Ok((Arc::new(store), ListingRoot::Directory(path.into())))
-}
-
-/// The library builds a URL from these parts without checking them.
-fn has_valid_address(bucket_and_prefix: &str, access: &S3Access) -> bool {
-    let is_name = |text: &str| {
-        !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
-    };
-    let is_endpoint = |text: &String| {
-        text.bytes().all(|byte| byte.is_ascii_graphic())
-            && reqwest::Url::parse(text).is_ok_and(|url| matches!(url.scheme(), "http" | "https"))
-    };
-    bucket_and_prefix.split('/').next().is_some_and(is_name)
-        && is_name(&access.region)
-        && access.access_key_id.bytes().all(|byte| byte.is_ascii_graphic())
-        && access.endpoint.as_ref().is_none_or(is_endpoint)
 }
 
 impl ObjectArchive {
@@ -109,7 +82,12 @@ impl ObjectArchive {
         let create_error = |problem: &str| BackupError::Permanent(format!("{}: {problem}", location.url));
         let store = match (location.url.split_once("://"), &location.s3_access) {
             (Some(("file", path)), _) if path.starts_with('/') => open_directory(path),
-            (Some(("s3", path)), Some(access)) if has_valid_address(path, access) => open_bucket(path, access),
+            (Some(("s3", path)), Some(access))
+                if let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""))
+                    && has_valid_address(bucket, access) =>
+            {
+                open_prefix(bucket, prefix, access)
+            }
             (Some(("s3", _)), _) => return Err(create_error("the bucket, region, endpoint or access key is invalid")),
             _ => return Err(create_error("expected file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX")),
         };
@@ -288,7 +266,7 @@ mod tests {
             }
         });
         let [region, access_key_id, secret_access_key] = ["us-east-1", "dummy", "dummy"].map(String::from);
-        let s3_access = Some(S3Access { endpoint, region, access_key_id, secret_access_key });
+        let s3_access = Some(S3Access { endpoint, region, access_key_id, secret_access_key, ..S3Access::default() });
         let archive = ObjectArchive::open(&Location { url: "s3://bucket/root".into(), s3_access }).unwrap();
         ObjectArchive { request_timeout, ..archive }
     }

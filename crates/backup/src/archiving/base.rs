@@ -188,6 +188,9 @@ pub(crate) async fn scan_base(
             }
         }
     }
+    // A bucket's lifecycle rule deletes objects by age, so the marker must be no older than the base.
+    names.check_marker(&archive).await?;
+    names.write_marker(&archive).await?;
     let base = Base {
         index: Block::write_object(&archive, &names.generate_data_name(host, "index"), encode(&files)).await?,
         first_manifest_number: scan.first_manifest_number,

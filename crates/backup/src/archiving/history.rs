@@ -50,7 +50,7 @@ pub(crate) async fn create_marker(host: &impl Host, archive: &impl Archive, url:
     let number = numbers.max().map_or(0, |number| number + 1);
     let backup_name = format!("{}-{number:08x}-{:016x}", format_cluster_name(host), host.generate_id());
     let names = ObjectNames { backup_name, manifest_number: 0 };
-    archive.put_object(&names.get_marker_name(), "CoppiceDB backup\n".into()).await?;
+    names.write_marker(archive).await?;
     Ok(names.backup_name)
 }
 

@@ -1,4 +1,4 @@
-//! Checksummed parts of objects. Objects are immutable, and no name is used twice.
+//! Checksummed parts of objects. Objects are immutable, and no name is used for two contents.
 
 use crate::{Archive, BackupError, Result};
 use bytes::Bytes;

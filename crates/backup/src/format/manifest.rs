@@ -45,6 +45,10 @@ impl ObjectNames {
         format!("{MARKER_DIRECTORY}/{}", self.backup_name)
     }
 
+    pub async fn write_marker(&self, archive: &impl Archive) -> Result<()> {
+        archive.put_object(&self.get_marker_name(), "CoppiceDB backup\n".into()).await
+    }
+
     /// Fails on a node where the location is another directory, for example because a volume is not mounted.
     pub async fn check_marker(&self, archive: &impl Archive) -> Result<()> {
         let result = archive.get_object(&self.get_marker_name(), None).await;

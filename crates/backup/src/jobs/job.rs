@@ -33,8 +33,10 @@ use std::{cell::RefCell, pin::pin, time::Duration};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// A job fails after this many runs that ended with a transient error.
+/// A job fails once this many runs have ended with a transient error, and have taken [`MIN_FAILURE_DURATION`] together.
 const MAX_FAILURE_COUNT: u32 = 5;
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(300);
+const RUN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// An export creates no table, so it has a state of its own and never keeps a restore waiting.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +101,8 @@ pub(crate) struct Job {
     #[serde(default)]
     pub task_bytes: u64,
     pub failure_count: u32,
+    #[serde(default)]
+    pub failure_duration: Duration,
     #[serde(default)]
     pub owners: JobOwners,
     /// The first deletion of the ended job's objects is running. Its command waits, since the cluster may stop after it.
@@ -343,11 +347,18 @@ pub(crate) async fn run_job(host: &impl Host, slot: JobSlot, mut state: StoredSt
             host.sleep(RENEWAL_INTERVAL).await;
         }
     };
+    let started_at = host.read_monotonic_clock();
     let result = select(pin!(complete_job(host, &mut state, &kind)), pin!(renew_lease)).await.factor_first().0;
     state.value.failure_count += 1;
-    let can_retry = state.value.is_committed || state.value.failure_count < MAX_FAILURE_COUNT;
-    if matches!(result, Err(BackupError::Transient(_))) && can_retry {
-        return state.save(host).await;
+    state.value.failure_duration += host.read_monotonic_clock() - started_at + RUN_RETRY_INTERVAL;
+    let Job { is_committed, failure_count, failure_duration, .. } = state.value;
+    if let Err(BackupError::Transient(message)) = &result
+        && (is_committed || failure_count < MAX_FAILURE_COUNT || failure_duration < MIN_FAILURE_DURATION)
+    {
+        state.value.status.phase = format!("starting again, after: {message}");
+        state.save(host).await?;
+        host.sleep(RUN_RETRY_INTERVAL).await;
+        return Ok(());
     }
     if let Some(point) = kind.get_point() {
         schedule_cleanup(host, slot, state.value.status.job_id, point).await?;

@@ -25,6 +25,15 @@ pub struct S3Options {
     /// AWS credentials file whose default key accesses the bucket; the cluster stores the key
     #[arg(long, env = "COPPICE_S3_CREDENTIALS_FILE", value_name = "FILE")]
     s3_credentials_file: Option<PathBuf>,
+    /// Let each node use and renew the AWS credentials of its environment, its pod or its instance
+    #[arg(long, env = "COPPICE_S3_NODE_CREDENTIALS", conflicts_with = "s3_credentials_file")]
+    s3_node_credentials: bool,
+    /// Server-side encryption to request for each upload [default: that of the bucket]
+    #[arg(long, env = "COPPICE_S3_ENCRYPTION", value_name = "TYPE", value_parser = ["AES256", "aws:kms"])]
+    s3_encryption: Option<String>,
+    /// Request the encryption aws:kms with this key
+    #[arg(long, env = "COPPICE_S3_KMS_KEY_ID", value_name = "ID", conflicts_with = "s3_encryption")]
+    s3_kms_key_id: Option<String>,
     /// Address of an S3-compatible store [default: Amazon S3]
     #[arg(long, env = "COPPICE_S3_ENDPOINT", value_name = "URL")]
     s3_endpoint: Option<String>,
@@ -38,15 +47,22 @@ impl S3Options {
         if !url.starts_with("s3://") {
             return Ok(Location { url, s3_access: None });
         }
-        let path =
-            self.s3_credentials_file.as_ref().with_context(|| format!("{url} requires --s3-credentials-file"))?;
-        let key = Credentials::load(path)?.get_default_key().clone();
-        let endpoint = self.s3_endpoint.clone();
-        let region = self.s3_region.clone();
-        Ok(Location {
-            url,
-            s3_access: Some(S3Access { endpoint, region, access_key_id: key.id, secret_access_key: key.secret }),
-        })
+        let mut access = S3Access {
+            endpoint: self.s3_endpoint.clone(),
+            region: self.s3_region.clone(),
+            uses_node_credentials: self.s3_node_credentials,
+            encryption: self.s3_encryption.clone(),
+            kms_key_id: self.s3_kms_key_id.clone(),
+            ..S3Access::default()
+        };
+        if !self.s3_node_credentials {
+            let create_error = || format!("{url} requires --s3-credentials-file or --s3-node-credentials");
+            let credentials = Credentials::load(self.s3_credentials_file.as_ref().with_context(create_error)?)?;
+            let key = credentials.get_default_key().clone();
+            access.session_token = credentials.find_session_token(&key.id).map(String::from);
+            (access.access_key_id, access.secret_access_key) = (key.id, key.secret);
+        }
+        Ok(Location { url, s3_access: Some(access) })
     }
 }
 
@@ -78,6 +94,11 @@ pub fn run_backup_command(command: BackupCommand, client: &ClientOptions) -> Res
         BackupCommand::Stop => Request::BackupStop,
         BackupCommand::Status => Request::BackupStatus,
     };
+    if let Request::BackupStart { destination: Location { s3_access: Some(access), .. }, .. } = &request
+        && access.session_token.is_some()
+    {
+        eprintln!("WARNING: the key is temporary, so the backup stops when it expires; use --s3-node-credentials");
+    }
     print_response(client, &request, format_backup_status).map(drop)
 }
 

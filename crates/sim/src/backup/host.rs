@@ -54,11 +54,9 @@ impl Archive for MemoryArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
         self.send_request("PUT", name).await?;
         let previous = self.objects.borrow_mut().insert(name.into(), content.clone());
-        // The data files of an export are named by their content.
-        assert!(
-            previous.is_none_or(|previous| name.ends_with(".json.gz") && previous == content),
-            "name={name} is used twice"
-        );
+        // The data files of an export are named by their content, and a marker is renewed.
+        let can_repeat = name.ends_with(".json.gz") || name.starts_with("backups/");
+        assert!(previous.is_none_or(|previous| can_repeat && previous == content), "name={name} is used twice");
         self.transmit_message().await
     }
 

@@ -741,3 +741,17 @@ fn test_interrupted_backup_start_leaves_no_change_log_without_a_backup() {
         Ok(())
     });
 }
+
+#[test]
+fn test_restore_outlasts_two_minutes_in_which_its_source_refuses_requests() {
+    run_long_test(Duration::from_secs(600), async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.start_restore(None, "-copy").await?;
+        check.start_outage();
+        check.sleep_seconds(120).await;
+        check.end_interception();
+        check.wait_for_job().await?;
+        check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await
+    });
+}

@@ -1,7 +1,7 @@
 //! Restores of some tables or hash keys.
 
 use super::*;
-use coppicedb_backup::RestoreScope;
+use coppicedb_backup::{Response, RestoreScope};
 use std::cell::Cell;
 use std::rc::Rc;
 

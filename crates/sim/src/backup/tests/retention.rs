@@ -147,3 +147,21 @@ fn test_failed_rounds_delete_nothing_while_the_last_manifest_is_missing() {
         Ok(())
     });
 }
+
+/// A bucket's lifecycle rule deletes every object of some age, so the marker must be renewed like the base.
+#[test]
+fn test_marker_is_written_again_within_the_retention_period() {
+    run_test(async |check| {
+        check.start_backup(20).await?;
+        check.sleep_seconds(30).await;
+        let is_renewed = std::rc::Rc::new(std::cell::Cell::new(false));
+        let flag = is_renewed.clone();
+        check.intercept_requests(move |method, name| {
+            flag.set(flag.get() || (method == "PUT" && name.starts_with("backups/")));
+            Ok(Duration::ZERO)
+        });
+        check.sleep_seconds(20).await;
+        ensure!(is_renewed.get(), "the marker was not written");
+        Ok(())
+    });
+}
