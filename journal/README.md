@@ -260,6 +260,10 @@ the commit at which it was written, and a later one on the same subject can repl
 - [781](decisions/781-restore-bounds-not-independently-tested.md) The restore bounds have no independent test yet
 - [782](decisions/782-review-of-changed-tests.md) Review of the tests that changed after 7d50ad21
 - [890](decisions/890-table-permissions.md) Table permissions are checked where a name becomes a table
+- [860](decisions/860-usable-space.md) Headroom follows the space that a node can use
+- [891](decisions/891-partial-restores.md) A restore of one table or hash key reads through the log's index
+- [892](decisions/892-object-stores.md) Real object stores: clocks, lifecycle rules, credentials and outages
+- [893](decisions/893-containers.md) The Helm chart has a set for each zone, and restarts no pod by itself
 
 ## Bugs
 

@@ -1,27 +1,17 @@
-"""Installs SeaweedFS from conda-forge, and runs it as an S3 server on loopback."""
+"""Runs SeaweedFS as an S3 server on loopback."""
 
-import asyncio
 import json
 import socket
 import subprocess
-import sys
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-import rattler
-
+from conda_programs import find_program
 from node_process import is_listening, wait_until
 
 ACCESS_KEY_ID = "BACKUPTESTS"
 SECRET_ACCESS_KEY = "dummy-s3-secret"
-PACKAGE = "seaweedfs=4.18"
-PREFIX = Path(sys.prefix) / "seaweedfs"
-
-
-async def install_server() -> None:
-    records = await rattler.solve(["conda-forge"], [PACKAGE], virtual_packages=rattler.VirtualPackage.detect())
-    await rattler.install(records, PREFIX, show_progress=False)
 
 
 def choose_ports() -> dict[str, int]:
@@ -34,9 +24,7 @@ def choose_ports() -> dict[str, int]:
 @contextmanager
 def start_s3_server(directory: Path) -> Iterator[str]:
     """Yields the endpoint of a server that verifies signatures."""
-    program = PREFIX / "bin" / "weed"
-    if not program.exists():
-        asyncio.run(install_server())
+    program = find_program("seaweedfs", "4.18", "weed")
     credentials = [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]
     identity = {"name": "tests", "credentials": credentials, "actions": ["Admin"]}
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
