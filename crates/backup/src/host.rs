@@ -34,7 +34,7 @@ pub struct Location {
     /// `file:///PATH` or `s3://BUCKET/PREFIX`.
     pub url: String,
     /// Required for an `s3` URL.
-    pub s3_access: Option<S3Access>,
+    pub s3_access: Option<Box<S3Access>>,
 }
 
 /// How an S3-compatible store is reached. The debug output has no secret.

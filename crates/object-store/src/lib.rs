@@ -266,7 +266,8 @@ mod tests {
             }
         });
         let [region, access_key_id, secret_access_key] = ["us-east-1", "dummy", "dummy"].map(String::from);
-        let s3_access = Some(S3Access { endpoint, region, access_key_id, secret_access_key, ..S3Access::default() });
+        let s3_access =
+            Some(S3Access { endpoint, region, access_key_id, secret_access_key, ..S3Access::default() }.into());
         let archive = ObjectArchive::open(&Location { url: "s3://bucket/root".into(), s3_access }).unwrap();
         ObjectArchive { request_timeout, ..archive }
     }

@@ -62,7 +62,7 @@ impl S3Options {
             access.session_token = credentials.find_session_token(&key.id).map(String::from);
             (access.access_key_id, access.secret_access_key) = (key.id, key.secret);
         }
-        Ok(Location { url, s3_access: Some(access) })
+        Ok(Location { url, s3_access: Some(access.into()) })
     }
 }
 
