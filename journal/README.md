@@ -264,6 +264,13 @@ the commit at which it was written, and a later one on the same subject can repl
 - [891](decisions/891-partial-restores.md) A restore of one table or hash key reads through the log's index
 - [892](decisions/892-object-stores.md) Real object stores: clocks, lifecycle rules, credentials and outages
 - [893](decisions/893-containers.md) The Helm chart has a set for each zone, and restarts no pod by itself
+- [810](decisions/810-native-store.md) A store of our own: the manifest, checkpoints and file lifetimes
+- [820](decisions/820-endpoints-in-rotation.md) Use the benchmark's endpoints in plain rotation
+- [821](decisions/821-recent-records-in-memory.md) Keep the records of a prepare in memory until its commit
+- [880](decisions/880-independent-test-of-restore-bounds.md) An independent test of the restore bounds
+- [881](decisions/881-independent-test-of-copies.md) An independent test of copies, moves and the init token
+- [882](decisions/882-repair-of-weakened-tests.md) The repair of five weakened tests
+- [894](decisions/894-incremental-imports.md) An incremental import writes through fenced transactions
 
 ## Bugs
 
@@ -556,3 +563,4 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [460](bugs/7460-promoted-gateway-outlived-a-rollback.md) a gateway that had become a data node outlived a rollback
 - [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
 - [420](bugs/7420-rollback-omits-a-node.md) a rollback that left out a node mixed two states of the cluster
+- [470](bugs/7470-lost-tables-test-lost-one-key-everywhere.md) the test of lost table files could lose one key on every node

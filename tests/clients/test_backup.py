@@ -132,3 +132,74 @@ def test_invalid_export_creates_no_table(fixture):
     ]:
         assert expected_message in fixture.import_export(name, *arguments)
         assert not any(name in table for table in fixture.client.list_tables()["TableNames"])
+
+
+def test_import_reads_bare_csv_and_json_files(fixture):
+    items = [build_item("a", 1) | {"name": {"S": "x;y"}}, build_item("a", 2)]
+    for key, body in {
+        "csv/first.csv": 'pk;sk;name\r\na;1;"x;y"\r\n',
+        "csv/second.csv.gz": gzip.compress(b"sk;pk\n2;a"),
+        "csv/_SUCCESS": "done",
+        "json/items.json": format_lines(items),
+        "json/other.txt": "not an item",
+    }.items():
+        fixture.s3.put_object(Bucket=BUCKET, Key=f"bare/{key}", Body=body)
+    flags = [*KEY_FLAGS, *fixture.s3_flags, "--source"]
+    for name, path, format_flags in [("csv", "csv", ["--csv-delimiter=;"]), ("json", "json/items.json", [])]:
+        url = f"s3://{BUCKET}/bare/{path}"
+        assert fixture.run_command("import", name, "--format", name, *format_flags, *flags, url)["item_count"] == 2
+        assert fixture.scan_items(name) == items
+    assert "other.txt: item 1" in fixture.run_command("import", "all", "--format=json", *flags, f"s3://{BUCKET}/bare/json")
+
+
+def write_export(fixture, export_id, records, is_damaged=False, **summary):
+    """Writes an export of the table `source` as DynamoDB does, and returns its URL."""
+    is_full = "exportTime" in summary
+    directory = f"cutover/AWSDynamoDB/{export_id}"
+    data_key = f"{directory}/data/a.json.gz" if is_full else f"cutover/AWSDynamoDB/data/{export_id}.json.gz"
+    content = gzip.compress("".join(json.dumps(record) + "\n" for record in records).encode())
+    checksum = base64.b64encode(hashlib.md5(b"" if is_damaged else content).digest()).decode()
+    summary = {"tableId": "source", "itemCount": len(records), "outputFormat": "DYNAMODB_JSON"} | summary
+    summary["exportType"] = "FULL_EXPORT" if is_full else "INCREMENTAL_EXPORT"
+    file = {"itemCount": len(records), "md5Checksum": checksum, "dataFileS3Key": data_key}
+    fixture.s3.put_object(Bucket=BUCKET, Key=data_key, Body=content)
+    for name, value in {"files": file, "summary": summary}.items():
+        fixture.s3.put_object(Bucket=BUCKET, Key=f"{directory}/manifest-{name}.json", Body=json.dumps(value))
+    return f"s3://{BUCKET}/{directory}"
+
+
+def test_incremental_exports_apply_only_without_a_gap_and_in_order(fixture):
+    def format_time(hour):
+        return f"2027-01-08T{hour:02}:00:00.000Z"
+
+    def apply_export(first_hour, last_hour, records, **options):
+        times = {"exportFromTime": format_time(first_hour), "exportToTime": format_time(last_hour)}
+        url = write_export(fixture, f"{first_hour}-{last_hour}", records, **times, **options)
+        return fixture.run_command("import", "moved", "--incremental", "--source", url, *fixture.s3_flags)
+
+    def build_change(index, **attributes):
+        image = {"NewImage": build_item("a", index, **attributes)} if attributes else {}
+        return {"Metadata": {"WriteTimestampMicros": {"N": "1"}}, "Keys": build_item("a", index)} | image
+
+    records = [{"Item": build_item("a", index, gold=1)} for index in range(3)]
+    url = write_export(fixture, "full", records, exportTime=format_time(2))
+    fixture.run_command("import", "moved", "--source", url, *KEY_FLAGS, *fixture.s3_flags)
+    changes = [build_change(0), *(build_change(index, gold=2) for index in range(2, 500))]
+    assert apply_export(1, 3, changes)["item_count"] == len(changes)
+    expected_items = [build_item("a", index, gold=min(index, 2)) for index in range(1, 500)]
+    assert fixture.scan_items("moved") == expected_items
+
+    for arguments, options, expected_message in [
+        ((4, 5), {}, "lacks changes"),
+        ((1, 2), {}, "would undo"),
+        ((3, 4), {"tableId": "other"}, "the table is from"),
+        ((3, 6), {"is_damaged": True}, "md5Checksum"),
+        ((3, 5), {}, "would undo"),
+    ]:
+        assert expected_message in apply_export(*arguments, [build_change(1)], **options)
+    assert fixture.scan_items("moved") == expected_items
+    assert apply_export(3, 6, [build_change(1)])["item_count"] == 1
+    assert fixture.scan_items("moved") == expected_items[1:]
+    arn = fixture.client.describe_table(TableName="moved")["Table"]["TableArn"]
+    fixture.client.untag_resource(ResourceArn=arn, TagKeys=["coppice:import-source"])
+    assert "lacks the tags" in apply_export(6, 7, [build_change(2)])

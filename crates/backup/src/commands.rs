@@ -2,15 +2,14 @@
 
 use crate::archiving::commands::{BackupStatus, describe_backup, start_backup, stop_backup};
 use crate::jobs::commands::{JobStatus, describe_job, plan_export, plan_restore, start_job};
-use crate::jobs::dynamodb_format::list_data_files;
+use crate::jobs::import::incremental::plan_incremental_import;
+use crate::jobs::import::{ImportFormat, plan_import};
 use crate::jobs::job::{JobKind, JobSlot};
-use crate::jobs::loading::NewTable;
 use crate::jobs::salvage::{SalvageStep, StagedSalvage, execute_step};
 use crate::jobs::scope::RestoreScope;
 use crate::jobs::selection::TimeChoice;
 use crate::{BackupError, Host, Location, Result};
 use coppicedb_model::KeySchema;
-use coppicedb_protocol::TableSettings;
 use serde::{Deserialize, Serialize};
 
 /// In JSON, `operation` holds the variant's name in snake case. Times are Unix seconds.
@@ -41,6 +40,13 @@ pub enum Request {
         source: Location,
         table: String,
         key_schema: KeySchema,
+        #[serde(default)]
+        format: ImportFormat,
+    },
+    /// Applies the incremental export in the directory `source` to an imported table.
+    IncrementalImport {
+        source: Location,
+        table: String,
     },
     /// `source` is by default the destination of this cluster's backup.
     Export {
@@ -64,12 +70,13 @@ pub enum Request {
 
 impl Request {
     /// The values of `operation`.
-    pub const OPERATIONS: [&str; 10] = [
+    pub const OPERATIONS: [&str; 11] = [
         "backup_start",
         "backup_stop",
         "backup_status",
         "restore",
         "import",
+        "incremental_import",
         "export",
         "job_status",
         "export_status",
@@ -106,10 +113,10 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
         Request::Restore { source, time, allow_uncertain, table_suffix, scope } => {
             plan_restore(host, source, TimeChoice { time, allow_uncertain }, table_suffix, scope, &mut status).await?
         }
-        Request::Import { source, table, key_schema } => {
-            list_data_files(&host.open_archive(&source)?).await?;
-            JobKind::Import { source, table: NewTable { name: table, key_schema, settings: TableSettings::default() } }
+        Request::Import { source, table, key_schema, format } => {
+            plan_import(host, source, format, table, key_schema).await?
         }
+        Request::IncrementalImport { source, table } => plan_incremental_import(host, source, table).await?,
         Request::Export { source, time, allow_uncertain, table, destination } => {
             plan_export(host, source, TimeChoice { time, allow_uncertain }, &table, destination, &mut status).await?
         }

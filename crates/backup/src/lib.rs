@@ -24,6 +24,7 @@ pub use coordinator::run_node;
 pub use format::evidence::TimeBounds;
 pub use host::{Archive, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, S3Access};
 pub use jobs::commands::JobStatus;
+pub use jobs::import::{CsvOptions, ImportFormat};
 pub use jobs::loading::NewTable;
 pub use jobs::salvage::SalvageStep;
 pub use jobs::scope::RestoreScope;

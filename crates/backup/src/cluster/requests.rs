@@ -127,8 +127,8 @@ pub(crate) async fn delete_table(host: &impl Host, name: &str) -> Result<()> {
     call_catalog(host, |call| CatalogRequest::Delete { name: name.into(), call }).await.map(drop)
 }
 
-pub(crate) async fn remove_deletion_protection(host: &impl Host, name: &str) -> Result<()> {
-    let changes = vec![TableChange::SetDeletionProtection(false)];
+pub(crate) async fn change_table(host: &impl Host, name: &str, change: TableChange) -> Result<()> {
+    let changes = vec![change];
     call_catalog(host, |call| CatalogRequest::Update { name: name.into(), changes: changes.clone(), call })
         .await
         .map(drop)

@@ -33,7 +33,7 @@ pub struct JobStatus {
     pub timestamp: Option<Timestamp>,
     /// The number of tables that the job creates.
     pub table_count: u64,
-    /// The number of items that a restore or an export has written, once it has written all.
+    /// The number of items that the job has written, once it has written all.
     pub item_count: Option<u64>,
     /// The first of the tables that existed at `time` and are not restored, because no scan of the backup had read them.
     pub omitted_tables: Vec<String>,
@@ -207,7 +207,7 @@ pub(crate) async fn start_job(host: &impl Host, mut kind: JobKind, status: JobSt
     let (point, directory) = match &kind {
         JobKind::Restore { point, .. } => (Some(point.point), None),
         JobKind::Export { point, directory, .. } => (Some(point.point), Some(directory.clone())),
-        JobKind::Import { .. } | JobKind::Salvage(_) => (None, None),
+        JobKind::Import { .. } | JobKind::IncrementalImport(_) | JobKind::Salvage(_) => (None, None),
     };
     let status = JobStatus {
         job_id,

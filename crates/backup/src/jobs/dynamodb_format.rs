@@ -1,11 +1,11 @@
-//! DynamoDB's full export in the `DYNAMODB_JSON` format: two manifests, and gzipped files with one item on each line.
+//! DynamoDB's exports in the `DYNAMODB_JSON` format: two manifests, and gzipped files with one record on each line.
 
 use crate::format::manifest::RestorePoint;
-use crate::jobs::loading::{build_loaded_item, load_items};
-use crate::{Archive, BackupError, Host, Location, ObjectInfo, Result, format_unix_time};
+use crate::{Archive, BackupError, Host, Location, ObjectInfo, Result, format_unix_ms};
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeySchema, TableId, parse_json};
-use flate2::write::{GzEncoder, MultiGzDecoder};
+use coppicedb_model::{Item, Key, parse_json};
+use coppicedb_protocol::TableRecord;
+use flate2::write::GzEncoder;
 use md5::{Digest, Md5};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt::Display, io::Write};
@@ -13,18 +13,40 @@ use std::{collections::BTreeMap, fmt::Display, io::Write};
 const SUMMARY_NAME: &str = "manifest-summary.json";
 const FILE_LIST_NAME: &str = "manifest-files.json";
 const OUTPUT_FORMAT: &str = "DYNAMODB_JSON";
-const EXPORT_TYPE: &str = "FULL_EXPORT";
-/// An item of 400 KB needs less: in a set, a number of 2 bytes can have 135 characters, since it has no exponent.
-const MAX_LINE_BYTES: usize = 32 << 20;
-/// Compressed bytes that are decoded at once. They expand to at most about a thousand times as many.
-const DECODING_STEP_BYTES: usize = 4 << 10;
+/// The region and the account of an export's ARN, which is not from AWS.
+const ARN_PREFIX: &str = "arn:aws:dynamodb:us-east-1:000000000000:table";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ExportKind {
+    Full,
+    Incremental,
+}
+
+impl ExportKind {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Full => "FULL_EXPORT",
+            Self::Incremental => "INCREMENTAL_EXPORT",
+        }
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-struct Summary {
+pub(crate) struct Summary {
     item_count: u64,
     output_format: String,
     export_type: Option<String>,
+    pub table_id: Option<String>,
+    pub export_time: Option<String>,
+    pub export_from_time: Option<String>,
+    pub export_to_time: Option<String>,
+}
+
+/// An export whose manifests are checked, and whose files exist.
+pub(crate) struct Export {
+    pub summary: Summary,
+    pub files: Vec<(ObjectInfo, DataFile)>,
 }
 
 /// A line of `manifest-files.json`.
@@ -37,17 +59,11 @@ pub(crate) struct DataFile {
     data_file_s3_key: String,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct DataLine {
-    item: Item,
-}
-
-fn create_file_error(name: &str, message: impl Display) -> BackupError {
+pub(crate) fn create_file_error(name: &str, message: impl Display) -> BackupError {
     BackupError::Permanent(format!("{name}: {message}"))
 }
 
-fn iterate_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn iterate_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     text.split(|&byte| byte == b'\n').filter(|line| !line.trim_ascii().is_empty())
 }
 
@@ -98,18 +114,31 @@ pub(crate) async fn write_manifests(
     host: &impl Host,
     destination: &Location,
     directory: &str,
-    point: RestorePoint,
+    (table, point): (&TableRecord, RestorePoint),
     mut files: Vec<DataFile>,
 ) -> Result<()> {
     files.retain(|file| file.item_count > 0);
     let file_list: String = files.iter().map(|file| format!("{}\n", serde_json::json!(file))).collect();
+    let export_id = directory.rsplit('/').next().unwrap_or_default();
+    let start_ms = export_id.split('-').next().and_then(|text| text.parse().ok()).unwrap_or_default();
+    let bucket_path = destination.url.strip_prefix("s3://").map(|path| path.split_once('/').unwrap_or((path, "")));
     let summary = serde_json::json!({
         "version": "2020-06-30",
-        "exportTime": format_unix_time(point.unix_seconds),
+        "exportArn": format!("{ARN_PREFIX}/{}/export/{export_id}", table.name),
+        "startTime": format_unix_ms(start_ms),
+        "endTime": format_unix_ms(start_ms.max(host.read_wall_clock().as_millis() as u64)),
+        "tableArn": format!("{ARN_PREFIX}/{}", table.name),
+        "tableId": format!("00000000-0000-0000-0000-{:012x}", table.id.0),
+        "exportTime": format_unix_ms(point.unix_seconds * 1_000),
+        "s3Bucket": bucket_path.map(|(bucket, _)| bucket),
+        "s3Prefix": bucket_path.map(|(_, prefix)| prefix.trim_matches('/')).filter(|prefix| !prefix.is_empty()),
+        "s3SseAlgorithm": null,
+        "s3SseKmsKeyId": null,
+        "billedSizeBytes": 0,
         "manifestFilesS3Key": format_s3_key(destination, &format!("{directory}/{FILE_LIST_NAME}")),
         "itemCount": files.iter().map(|file| file.item_count).sum::<u64>(),
         "outputFormat": OUTPUT_FORMAT,
-        "exportType": EXPORT_TYPE,
+        "exportType": ExportKind::Full.get_name(),
     });
     let archive = host.open_archive(destination)?;
     let objects = archive.list_objects_after(directory, "", is_export_directory).await?;
@@ -129,6 +158,22 @@ fn index_objects(objects: &[ObjectInfo]) -> BTreeMap<&str, &ObjectInfo> {
 }
 
 impl DataFile {
+    /// Fails unless the file `name`, which has `digest` and `item_count`, is the one that this entry describes.
+    pub fn check_content(&self, name: &str, digest: &[u8], item_count: u64) -> Result<()> {
+        if self
+            .md5_checksum
+            .as_ref()
+            .is_some_and(|expected| *expected != base64_simd::STANDARD.encode_to_string(digest))
+        {
+            return Err(create_file_error(name, "the file does not have the manifest's md5Checksum"));
+        }
+        if item_count != self.item_count {
+            let message = format!("it has {item_count} items, and the manifest has {}", self.item_count);
+            return Err(create_file_error(name, message));
+        }
+        Ok(())
+    }
+
     /// Uses only the file name of the key, because an export may have been copied since. `prefix` is its directory.
     fn find_object(&self, objects: &BTreeMap<&str, &ObjectInfo>, prefix: &str) -> Result<ObjectInfo> {
         let name = format!("{prefix}data/{}", self.data_file_s3_key.rsplit('/').next().unwrap_or_default());
@@ -138,7 +183,7 @@ impl DataFile {
 }
 
 /// Returns false for the directories of a file system or a file server, such as `.snapshot` and `@eaDir`.
-fn is_export_directory(file_name: &str) -> bool {
+pub(crate) fn is_export_directory(file_name: &str) -> bool {
     !file_name.starts_with(['.', '@', '#']) && file_name != "lost+found"
 }
 
@@ -171,120 +216,48 @@ async fn read_manifest(archive: &impl Archive, objects: &BTreeMap<&str, &ObjectI
     Ok(content)
 }
 
-/// Returns the data files of the only export below `archive`.
-pub(crate) async fn list_data_files(archive: &impl Archive) -> Result<Vec<(ObjectInfo, DataFile)>> {
+/// Returns the only export below `archive`, or else the one in the directory `export_id`.
+pub(crate) async fn read_export(archive: &impl Archive, kind: ExportKind, export_id: Option<&str>) -> Result<Export> {
     let objects = archive.list_objects_after("", "", is_export_directory).await?;
-    let prefixes: Vec<_> = objects.iter().filter_map(|object| find_export_prefix(&object.name)).collect();
+    let mut prefixes: Vec<_> = objects.iter().filter_map(|object| find_export_prefix(&object.name)).collect();
+    prefixes.retain(|prefix| export_id.is_none_or(|id| prefix.strip_suffix('/') == Some(id)));
     let [prefix] = prefixes[..] else {
-        let message = format!("the source must hold one {SUMMARY_NAME}, and has {}", prefixes.len());
+        let message = match kind {
+            ExportKind::Full => {
+                format!("the source must hold one {SUMMARY_NAME}, and has {}; bare files need --format", prefixes.len())
+            }
+            ExportKind::Incremental => format!("the source must be the directory that has the export's {SUMMARY_NAME}"),
+        };
         return Err(BackupError::Permanent(message));
     };
     let objects = index_objects(&objects);
     let content = read_manifest(archive, &objects, &format!("{prefix}{SUMMARY_NAME}")).await?;
     let summary: Summary = parse_json(&content).map_err(|error| create_file_error(SUMMARY_NAME, error))?;
-    let kind = (summary.output_format.as_str(), summary.export_type.as_deref().unwrap_or(EXPORT_TYPE));
-    if kind != (OUTPUT_FORMAT, EXPORT_TYPE) {
-        let message = format!("a {} in {} is not supported, only a {EXPORT_TYPE} in {OUTPUT_FORMAT}", kind.1, kind.0);
+    let export_type = summary.export_type.as_deref().unwrap_or(ExportKind::Full.get_name());
+    if summary.output_format != OUTPUT_FORMAT {
+        let message =
+            format!("a {export_type} in {} is not supported, only one in {OUTPUT_FORMAT}", summary.output_format);
         return Err(create_file_error(SUMMARY_NAME, message));
     }
+    if export_type != kind.get_name() {
+        let message =
+            format!("it has exportType={export_type}; import a full export first, and later ones with --incremental");
+        return Err(create_file_error(SUMMARY_NAME, message));
+    }
+    // Incremental exports share the directory of their data files, which is beside their own.
+    let data_prefix = match kind {
+        ExportKind::Full => prefix,
+        ExportKind::Incremental => &prefix[..prefix.trim_end_matches('/').rfind('/').map_or(0, |index| index + 1)],
+    };
     let mut files = Vec::new();
     for line in iterate_lines(&read_manifest(archive, &objects, &format!("{prefix}{FILE_LIST_NAME}")).await?) {
         let file: DataFile = parse_json(line).map_err(|error| create_file_error(FILE_LIST_NAME, error))?;
-        files.push((file.find_object(&objects, prefix)?, file));
+        files.push((file.find_object(&objects, data_prefix)?, file));
     }
     let item_count: u64 = files.iter().map(|(_, file)| file.item_count).sum();
     if item_count != summary.item_count {
         let message = format!("its files have {item_count} items, and the summary has {}", summary.item_count);
         return Err(create_file_error(FILE_LIST_NAME, message));
     }
-    Ok(files)
-}
-
-/// Decodes a data file in pieces, since one can hold gigabytes.
-struct FileDecoder {
-    table_id: TableId,
-    key_schema: KeySchema,
-    /// Holds the incomplete last line.
-    gzip: MultiGzDecoder<Vec<u8>>,
-    digest: Md5,
-    input: Bytes,
-    is_last_input: bool,
-    item_count: u64,
-}
-
-impl FileDecoder {
-    /// Consumes input until it has about `batch_bytes` of text, and returns the items in key order.
-    fn decode_batch(&mut self, batch_bytes: usize) -> Result<Vec<(Key, Item)>, String> {
-        let max_bytes = self.gzip.get_ref().len() + batch_bytes;
-        while !self.input.is_empty() && self.gzip.get_ref().len() < max_bytes {
-            let step = self.input.split_to(self.input.len().min(DECODING_STEP_BYTES));
-            self.digest.update(&step);
-            self.gzip.write_all(&step).map_err(|error| error.to_string())?;
-        }
-        if self.is_last_input && self.input.is_empty() {
-            self.gzip.try_finish().map_err(|error| error.to_string())?;
-            self.gzip.get_mut().push(b'\n');
-        }
-        let text = self.gzip.get_mut();
-        let complete_bytes = text.iter().rposition(|&byte| byte == b'\n').map_or(0, |index| index + 1);
-        let mut items = Vec::new();
-        for line in iterate_lines(&text[..complete_bytes]) {
-            self.item_count += 1;
-            let describe_error = |error: &dyn Display| format!("item {}: {error}", self.item_count);
-            let DataLine { item } = parse_json(line).map_err(|error| describe_error(&error))?;
-            items.push(
-                build_loaded_item(self.table_id, &self.key_schema, item).map_err(|error| describe_error(&error))?,
-            );
-        }
-        text.drain(..complete_bytes);
-        if text.len() >= MAX_LINE_BYTES {
-            return Err(format!("item {} exceeds limit_bytes={MAX_LINE_BYTES}", self.item_count + 1));
-        }
-        items.sort_by(|left, right| left.0.cmp(&right.0));
-        Ok(items)
-    }
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ImportFileTask {
-    pub object: ObjectInfo,
-    pub file: DataFile,
-    pub table_id: TableId,
-    pub key_schema: KeySchema,
-    /// The size of the compressed input, and of the text, that is held at once.
-    pub step_bytes: usize,
-}
-
-impl ImportFileTask {
-    pub fn measure_input(&self) -> u64 {
-        2 * self.step_bytes as u64
-    }
-
-    pub async fn import_file(self, host: &impl Host, archive: &impl Archive) -> Result<()> {
-        let Self { object: ObjectInfo { name, size_bytes }, file, table_id, key_schema, step_bytes } = self;
-        let gzip = MultiGzDecoder::new(Vec::new());
-        let digest = Md5::new();
-        let input = Bytes::new();
-        let mut decoder =
-            FileDecoder { table_id, key_schema, gzip, digest, input, is_last_input: false, item_count: 0 };
-        for offset in (0..size_bytes).step_by(step_bytes) {
-            let end = size_bytes.min(offset + step_bytes as u64);
-            decoder.input = archive.get_object(&name, Some(offset..end)).await?;
-            decoder.is_last_input = end == size_bytes;
-            while !decoder.input.is_empty() {
-                let result;
-                (result, decoder) = host.run_blocking(move || (decoder.decode_batch(step_bytes), decoder)).await;
-                load_items(host, result.map_err(|message| create_file_error(&name, message))?).await?;
-            }
-        }
-        let checksum = base64_simd::STANDARD.encode_to_string(decoder.digest.finalize());
-        if file.md5_checksum.is_some_and(|expected| expected != checksum) {
-            return Err(create_file_error(&name, "the file does not have the manifest's md5Checksum"));
-        }
-        if decoder.item_count != file.item_count {
-            let message = format!("it has {} items, and the manifest has {}", decoder.item_count, file.item_count);
-            return Err(create_file_error(&name, message));
-        }
-        Ok(())
-    }
+    Ok(Export { summary, files })
 }

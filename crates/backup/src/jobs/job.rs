@@ -11,12 +11,12 @@ use crate::cluster::state::StoredState;
 use crate::cluster::task::run_tasks;
 use crate::format::manifest::Manifest;
 use crate::jobs::cleanup::{finish_first_deletion, schedule_cleanup};
-use crate::jobs::dynamodb_format::{DataFile, ImportFileTask, list_data_files, write_manifests};
+use crate::jobs::dynamodb_format::{DataFile, write_manifests};
+use crate::jobs::import::incremental::{IncrementalImport, apply_export, close_fences};
+use crate::jobs::import::{ImportFormat, import_table};
 use crate::jobs::indexes::wait_for_indexes;
 use crate::jobs::lease::RENEWAL_INTERVAL;
-use crate::jobs::loading::{
-    NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_table, spread_tables,
-};
+use crate::jobs::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_tables};
 use crate::jobs::owners::{JobOwners, claim_temporary_directory};
 use crate::jobs::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::jobs::salvage::{StagedSalvage, wait_for_renewal};
@@ -76,7 +76,10 @@ pub(crate) enum JobKind {
     Import {
         source: Location,
         table: NewTable,
+        #[serde(default)]
+        format: ImportFormat,
     },
+    IncrementalImport(IncrementalImport),
     Export {
         point: ArchivedPoint,
         table_id: TableId,
@@ -146,10 +149,14 @@ impl Progress {
         run_tasks(host, location, tasks, || self.status.borrow_mut().finished_task_count += 1).await
     }
 
+    pub fn record_item_count(&self, item_count: u64) {
+        self.status.borrow_mut().item_count = Some(item_count);
+    }
+
     async fn run_merges(&self, host: &impl Host, source: &Location, merges: Vec<MergeTask>) -> Result<Vec<DataFile>> {
         let tasks = merges.into_iter().map(JobTask::Merge).collect();
         let results: Vec<(u64, Option<DataFile>)> = self.run_phase(host, "writing the items", source, tasks).await?;
-        self.status.borrow_mut().item_count = Some(results.iter().map(|(item_count, _)| item_count).sum());
+        self.record_item_count(results.iter().map(|(item_count, _)| item_count).sum());
         Ok(results.into_iter().filter_map(|(_, file)| file).collect())
     }
 }
@@ -159,7 +166,7 @@ impl JobKind {
     pub fn get_point(&self) -> Option<&ArchivedPoint> {
         match self {
             Self::Restore { point, .. } | Self::Export { point, .. } => Some(point),
-            Self::Import { .. } | Self::Salvage(_) => None,
+            Self::Import { .. } | Self::IncrementalImport(_) | Self::Salvage(_) => None,
         }
     }
 
@@ -179,7 +186,7 @@ impl JobKind {
                 tables.collect()
             }
             Self::Import { table, .. } => vec![(TableId::default(), table.clone())],
-            Self::Export { .. } => Vec::new(),
+            Self::Export { .. } | Self::IncrementalImport(_) => Vec::new(),
             Self::Salvage(staged) => staged.list_tables(host).await?,
         })
     }
@@ -200,13 +207,17 @@ impl JobKind {
                     .await;
                 progress.run_merges(host, &point.source, interleave_merges(host, merges)).await.map(drop)
             }
-            Self::Import { source, table } => import_table(host, job_id, source, table, progress).await,
+            Self::Import { source, table, format } => import_table(host, job_id, source, format, table, progress).await,
+            Self::IncrementalImport(import) => apply_export(host, job_id, import, progress).await,
             Self::Export { point, table_id, destination, directory } => {
                 let sink = Sink::Export { destination: destination.clone(), directory: directory.clone() };
                 let merges =
                     point.plan_merges(host, &[table_id.get_range()], &[(*table_id, sink)].into(), progress).await?;
                 let files = progress.run_merges(host, &point.source, merges).await?;
-                write_manifests(host, destination, directory, point.point, files).await
+                let manifest = Manifest::read_object(&host.open_archive(&point.source)?, &point.manifest_name).await?;
+                let table = manifest.list_tables(point.point).0.into_iter().find(|table| table.id == *table_id);
+                let table = table.expect("the plan of the job has found the table in this manifest");
+                write_manifests(host, destination, directory, (table, point.point), files).await
             }
             Self::Salvage(_) => unreachable!("`run_job` waits until the command has filled the tables"),
         }
@@ -219,26 +230,6 @@ fn interleave_merges(host: &impl Host, merges: Vec<MergeTask>) -> Vec<MergeTask>
     let mut merges: Vec<_> = merges.into_iter().enumerate().collect();
     merges.sort_by_key(|(index, _)| index % stride);
     merges.into_iter().map(|(_, merge)| merge).collect()
-}
-
-async fn import_table(
-    host: &impl Host,
-    job_id: u64,
-    source: &Location,
-    table: &NewTable,
-    progress: &Progress,
-) -> Result<()> {
-    let files = list_data_files(&host.open_archive(source)?).await?;
-    let table_id = table.create_hidden(host, job_id).await?;
-    let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
-    let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
-    spread_table(host, table_id, part_count).await;
-    let step_bytes = (progress.task_bytes as usize).min(host.get_config().object_bytes);
-    let create_task = |(object, file)| {
-        JobTask::ImportFile(ImportFileTask { object, file, table_id, key_schema: table.key_schema.clone(), step_bytes })
-    };
-    let tasks = files.into_iter().map(create_task).collect();
-    progress.run_phase::<()>(host, "writing the items", source, tasks).await.map(drop)
 }
 
 /// Completes `work` while it stores the progress of its tasks. The outer error is that of the state.
@@ -294,7 +285,7 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         state.value.is_filled = true;
         state.save(host).await?;
     }
-    if matches!(kind, JobKind::Export { .. }) {
+    if matches!(kind, JobKind::Export { .. } | JobKind::IncrementalImport(_)) {
         return Ok(());
     }
     if !state.value.is_committed {
@@ -359,6 +350,9 @@ pub(crate) async fn run_job(host: &impl Host, slot: JobSlot, mut state: StoredSt
         state.save(host).await?;
         host.sleep(RUN_RETRY_INTERVAL).await;
         return Ok(());
+    }
+    if matches!(kind, JobKind::IncrementalImport(_)) {
+        close_fences(host, state.value.status.job_id).await?;
     }
     if let Some(point) = kind.get_point() {
         schedule_cleanup(host, slot, state.value.status.job_id, point).await?;

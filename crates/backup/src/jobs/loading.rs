@@ -1,14 +1,15 @@
 //! Fills new tables. A table has a name that no client can use until it is complete, so a partial one never serves.
 
 use crate::cluster::requests::{
-    call_archive, create_response_error, create_table, delete_table, fetch_current_map, list_data_groups,
-    remove_deletion_protection, wait_for_map,
+    call_archive, change_table, create_response_error, create_table, delete_table, fetch_current_map, list_data_groups,
+    wait_for_map,
 };
 use crate::format::block::divide_into_batches;
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, GroupId, StoredTableName, TablePublication, TableRecord, TableSettings,
+    ArchiveRequest, ArchiveResponse, GroupId, StoredTableName, TableChange, TablePublication, TableRecord,
+    TableSettings,
 };
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
@@ -183,7 +184,7 @@ pub(crate) async fn delete_abandoned_tables(host: &impl Host, last_job_id: u64) 
     for table in host.get_map().tables.values().filter(|table| !table.is_deleting) {
         if table.get_job_id().is_some_and(|job_id| job_id <= last_job_id) {
             if table.settings.is_deletion_protected {
-                remove_deletion_protection(host, &table.name).await?;
+                change_table(host, &table.name, TableChange::SetDeletionProtection(false)).await?;
             }
             delete_table(host, &table.name).await?;
         }

@@ -3,6 +3,7 @@
 pub(crate) mod cleanup;
 pub(crate) mod commands;
 pub(crate) mod dynamodb_format;
+pub(crate) mod import;
 pub(crate) mod indexes;
 pub(crate) mod job;
 mod lease;

@@ -1,7 +1,7 @@
 //! The tasks of a restore, an import or an export.
 
 use crate::cluster::task::{Task, TaskKind};
-use crate::jobs::dynamodb_format::ImportFileTask;
+use crate::jobs::import::task::ImportFileTask;
 use crate::jobs::replay::MergeTask;
 use crate::jobs::sorting::SortTask;
 use crate::jobs::task_memory::TaskMemory;

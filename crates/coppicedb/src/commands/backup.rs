@@ -1,4 +1,4 @@
-//! `coppice backup`, `restore`, `import` and `export`.
+//! `coppice backup`, `restore` and `export`.
 
 use super::admin::print_response;
 use crate::admin_client::{AdminClient, ClientOptions};
@@ -9,7 +9,6 @@ use coppicedb_api::Credentials;
 use coppicedb_backup::{
     JobStatus, Location, Request, RestoreScope, S3Access, format_unix_ms, format_unix_time, parse_unix_time,
 };
-use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -43,7 +42,7 @@ pub struct S3Options {
 }
 
 impl S3Options {
-    fn build_location(&self, url: String) -> Result<Location> {
+    pub(super) fn build_location(&self, url: String) -> Result<Location> {
         if !url.starts_with("s3://") {
             return Ok(Location { url, s3_access: None });
         }
@@ -137,42 +136,6 @@ pub fn restore_tables(options: RestoreOptions) -> Result<()> {
         let tables = format_count(job.table_count, "table", "tables");
         format!("Restored {tables} as of {}{}", format_job_time(job), items.unwrap_or_default())
     })
-}
-
-#[derive(Args)]
-pub struct ImportOptions {
-    /// Name of the new table
-    table: String,
-    /// The directory of one export, as file:///PATH or s3://BUCKET/PREFIX
-    #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
-    source: String,
-    /// The partition key, with the type S, N or B
-    #[arg(long, env = "COPPICE_HASH_KEY", value_name = "NAME:TYPE", value_parser = parse_key_attribute)]
-    hash_key: KeyAttribute,
-    /// The sort key, if the table has one
-    #[arg(long, env = "COPPICE_SORT_KEY", value_name = "NAME:TYPE", value_parser = parse_key_attribute)]
-    sort_key: Option<KeyAttribute>,
-    #[command(flatten)]
-    client: ClientOptions,
-    #[command(flatten)]
-    s3: S3Options,
-}
-
-fn parse_key_attribute(text: &str) -> Result<KeyAttribute, &'static str> {
-    let (name, type_name) = text.rsplit_once(':').unwrap_or_default();
-    let mut key_types = [KeyType::String, KeyType::Number, KeyType::Binary].into_iter();
-    match key_types.find(|key_type| key_type.get_type_name().eq_ignore_ascii_case(type_name)) {
-        Some(key_type) if (1..=255).contains(&name.len()) => Ok(KeyAttribute { name: name.into(), key_type }),
-        _ => Err("expected the attribute's name and its type, such as player:S, slot:N or id:B"),
-    }
-}
-
-pub fn import_table(options: ImportOptions) -> Result<()> {
-    let ImportOptions { table, source, hash_key, sort_key, client, s3 } = options;
-    ensure!(sort_key.as_ref().is_none_or(|key| key.name != hash_key.name), "--sort-key must differ from --hash-key");
-    let source = s3.build_location(source)?;
-    let key_schema = KeySchema { hash_key, sort_key };
-    run_job(&client, &Request::Import { source, table: table.clone(), key_schema }, |_| format!("Imported {table}"))
 }
 
 #[derive(Args)]
@@ -280,7 +243,11 @@ fn poll_job(
 }
 
 /// Starts a job, waits for it, and prints its result.
-fn run_job(options: &ClientOptions, request: &Request, describe_result: impl Fn(&JobStatus) -> String) -> Result<()> {
+pub(super) fn run_job(
+    options: &ClientOptions,
+    request: &Request,
+    describe_result: impl Fn(&JobStatus) -> String,
+) -> Result<()> {
     let client = AdminClient::from_options(options)?;
     let status_request =
         if matches!(request, Request::Export { .. }) { Request::ExportStatus } else { Request::JobStatus };

@@ -5,6 +5,7 @@ mod backup;
 mod check_index;
 mod cluster;
 mod demo;
+mod import;
 pub mod init;
 pub mod keygen;
 mod salvage;
@@ -106,7 +107,7 @@ pub enum Command {
     /// Create a table from an export of DynamoDB
     #[command(after_help = "Example:
   coppice import inventory --source file:///mnt/export --hash-key player:S --sort-key slot:N")]
-    Import(backup::ImportOptions),
+    Import(import::ImportOptions),
     /// Write a table of the backup in DynamoDB's export format
     #[command(after_help = "Example:\n  coppice export inventory --destination file:///mnt/export")]
     Export(backup::ExportOptions),
@@ -139,7 +140,7 @@ pub fn run_command(command: Command) -> Result<()> {
         Command::Admin { command, client } => admin::run_admin_command(command, &client),
         Command::Backup { command, client } => backup::run_backup_command(command, &client),
         Command::Restore(options) => backup::restore_tables(options),
-        Command::Import(options) => backup::import_table(options),
+        Command::Import(options) => import::import_table(options),
         Command::Export(options) => backup::export_table(options),
         Command::Salvage(options) => salvage::run_salvage(&options),
         Command::Bench(arguments) => {

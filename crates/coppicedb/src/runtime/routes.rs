@@ -20,7 +20,6 @@ pub const INIT_TOKEN_REQUIRED_STATUS: u16 = 428;
 const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
 const STOPPING_MESSAGE: &str = "the node is stopping";
 
-#[expect(clippy::large_enum_variant, reason = "a value lives for one request")]
 enum OperatorRequest {
     Admin(AdminRequest),
     Backup(BackupRequest),
@@ -111,9 +110,11 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
         _ if get_required_role(request) == Role::ReadOnly => None,
         OperatorRequest::Admin(request) => Some(format!("{request:?}")),
         OperatorRequest::Backup(BackupRequest::SalvageStep { .. }) => None,
-        OperatorRequest::Backup(BackupRequest::Import { table, .. } | BackupRequest::Export { table, .. }) => {
-            Some(table.clone())
-        }
+        OperatorRequest::Backup(
+            BackupRequest::Import { table, .. }
+            | BackupRequest::IncrementalImport { table, .. }
+            | BackupRequest::Export { table, .. },
+        ) => Some(table.clone()),
         OperatorRequest::Backup(BackupRequest::Restore { scope, .. }) => {
             Some(Vec::from_iter(scope.tables.clone()).join(","))
         }

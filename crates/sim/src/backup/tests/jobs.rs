@@ -517,7 +517,15 @@ fn test_import_verifies_the_checksums_of_its_manifests() {
             let name = format!("{directory}/{file_name}");
             check.host.archive.objects.borrow_mut().insert(name.clone(), content.into());
             let (table, key_schema) = (format!("copy{index}"), key_schema.clone());
-            match check.execute_request(Request::Import { source: build_location(), table, key_schema }).await {
+            match check
+                .execute_request(Request::Import {
+                    source: build_location(),
+                    table,
+                    key_schema,
+                    format: Default::default(),
+                })
+                .await
+            {
                 Ok(_) if is_valid => drop(check.wait_for_job().await?),
                 Err(error) if !is_valid && error.to_string().contains("MD5 digest") => {}
                 result => anyhow::bail!("file_name={file_name} gave result={result:?}"),

@@ -6,6 +6,7 @@ mod clocks;
 mod confirmations;
 mod foreign_objects;
 mod histories;
+mod incremental_imports;
 mod jobs;
 mod order;
 mod partial_restores;

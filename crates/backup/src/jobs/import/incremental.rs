@@ -1,0 +1,197 @@
+//! Applies an incremental export of DynamoDB to the table that its full export has filled.
+//!
+//! Invariants: the table's tags name its source and a time up to which it has every change, and only an export that
+//! continues from there applies. No write of a job applies after that job has ended, although a paused node can still run
+//! its task: each is in a transaction that checks a [`Fence`].
+
+use super::import_files;
+use super::task::Target;
+use crate::cluster::requests::{SYSTEM_KEY_ATTRIBUTE, change_table, create_response_error, execute_call, fetch_table};
+use crate::cluster::state::open_state_table;
+use crate::format::block::divide_into_batches;
+use crate::jobs::dynamodb_format::{Export, ExportKind, Summary, read_export};
+use crate::jobs::job::{JobKind, Progress};
+use crate::{BackupError, Host, Location, Result};
+use coppicedb_model::{Condition, Item, Key, TableId, WriteAction, WriteKind, build_key};
+use coppicedb_protocol::{
+    CallIdentity, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TableChange, TableRecord, TransactionResult,
+    WriteTransaction,
+};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use time::{OffsetDateTime, format_description::well_known::Rfc3339};
+
+const SOURCE_TAG: &str = "coppice:import-source";
+const TIME_TAG: &str = "coppice:import-time";
+/// The end of the latest export whose job has started. Part of its changes can have applied.
+const STARTED_TIME_TAG: &str = "coppice:import-started-time";
+/// A transaction locks its fence, so this many can run at once.
+const FENCE_COUNT: usize = 256;
+const FENCES_PER_TASK: usize = 4;
+const MAX_TRANSACTION_WRITE_COUNT: usize = 50;
+const MAX_TRANSACTION_BYTES: u64 = 256 << 10;
+
+/// Returns the tags of a table that has the state of the full export with `summary`.
+pub(super) fn build_tags(summary: &Summary) -> BTreeMap<String, String> {
+    let is_valid = |(source, time): &(String, String)| source.len() <= 256 && time.len() <= 256;
+    let values = summary.table_id.clone().zip(summary.export_time.clone()).filter(is_valid);
+    values.map(|(source, time)| [(SOURCE_TAG.into(), source), (TIME_TAG.into(), time)].into()).unwrap_or_default()
+}
+
+fn parse_time(text: Option<&String>) -> Result<OffsetDateTime, String> {
+    let text = text.ok_or("the summary lacks exportFromTime or exportToTime")?;
+    OffsetDateTime::parse(text, &Rfc3339).map_err(|_| format!("time={text:?} is not in RFC 3339"))
+}
+
+/// Fails unless the export with `summary` takes a table with `tags` to the state of its end.
+fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Result<(), String> {
+    let Some((source, time)) = tags.get(SOURCE_TAG).zip(tags.get(TIME_TAG)) else {
+        return Err(format!(
+            "the table lacks the tags {SOURCE_TAG} and {TIME_TAG}, which the import of a full export sets"
+        ));
+    };
+    if summary.table_id.as_ref() != Some(source) {
+        return Err(format!("the export has tableId={:?}, and the table is from {source:?}", summary.table_id));
+    }
+    if parse_time(summary.export_from_time.as_ref())? > parse_time(Some(time))? {
+        return Err(format!("the export starts after {time}, so it lacks changes; export again from that time"));
+    }
+    let latest_time = tags.get(STARTED_TIME_TAG).unwrap_or(time);
+    if parse_time(summary.export_to_time.as_ref())? < parse_time(Some(latest_time))? {
+        return Err(format!("the export ends before {latest_time}, so it would undo changes that the table has"));
+    }
+    Ok(())
+}
+
+/// An export that is to be applied to a table.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct IncrementalImport {
+    /// The directory above the export's, which also has the data files.
+    parent: Location,
+    export_id: String,
+    table_name: String,
+    table_id: TableId,
+}
+
+async fn read_next_export(
+    host: &impl Host,
+    parent: &Location,
+    export_id: &str,
+    name: &str,
+) -> Result<(Arc<TableRecord>, Export)> {
+    let export = read_export(&host.open_archive(parent)?, ExportKind::Incremental, Some(export_id)).await?;
+    let is_usable = |table: &Arc<TableRecord>| !table.is_deleting && coppicedb_protocol::is_valid_table_name(name);
+    let table = fetch_table(host, name).await?.filter(is_usable);
+    let table = table.ok_or_else(|| BackupError::Permanent(format!("the table {name} does not exist")))?;
+    check_continuity(&table.settings.tags, &export.summary).map_err(BackupError::Permanent)?;
+    Ok((table, export))
+}
+
+pub(crate) async fn plan_incremental_import(host: &impl Host, source: Location, table_name: String) -> Result<JobKind> {
+    let (parent_url, export_id) = source.url.trim_end_matches('/').rsplit_once('/').unwrap_or_default();
+    let (parent, export_id) = (Location { url: parent_url.into(), ..source.clone() }, String::from(export_id));
+    let (table, _) = read_next_export(host, &parent, &export_id, &table_name).await?;
+    Ok(JobKind::IncrementalImport(IncrementalImport { parent, export_id, table_name, table_id: table.id }))
+}
+
+fn create_write(key: Key, kind: WriteKind, condition: Option<Condition>) -> ItemWrite {
+    ItemWrite { key, action: WriteAction { kind, condition }, returned_items: ReturnedItems::default() }
+}
+
+/// Items of the state table that hold the id of the last ended incremental import, which only rises.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Fence {
+    state_table_id: TableId,
+    job_id: u64,
+    first_index: usize,
+}
+
+impl Fence {
+    /// Returns a write of the item at `index` that applies only until the job has ended.
+    fn build_write(self, index: usize, create_kind: impl FnOnce(&str) -> WriteKind) -> ItemWrite {
+        let name = format!("import-fence-{}", (self.first_index + index) % FENCE_COUNT);
+        let values = format!(r#"{{":id":{{"N":"{}"}}}}"#, self.job_id);
+        let condition = Condition::parse("attribute_not_exists(ended_job_id) OR ended_job_id < :id", &values);
+        let key = build_key(self.state_table_id, name.as_bytes(), &[]);
+        create_write(key, create_kind(&name), Some(condition.expect("the text is valid")))
+    }
+
+    pub(super) async fn apply_changes(self, host: &impl Host, changes: Vec<(Key, Option<Item>)>) -> Result<()> {
+        if changes.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+            return Err(BackupError::Permanent("the export has two changes of one item".into()));
+        }
+        let min_bytes = MAX_TRANSACTION_BYTES.div_ceil(MAX_TRANSACTION_WRITE_COUNT as u64);
+        let measure_change = |(_, item): &(Key, Option<Item>)| {
+            item.as_ref().map_or(0, |item| item.as_bytes().len() as u64).max(min_bytes)
+        };
+        let batches = divide_into_batches(changes, MAX_TRANSACTION_BYTES, measure_change).into_iter().enumerate();
+        let commits =
+            stream::iter(batches).map(|(index, batch)| self.commit_batch(host, index % FENCES_PER_TASK, batch));
+        commits.buffered(FENCES_PER_TASK).try_collect().await
+    }
+
+    async fn commit_batch(self, host: &impl Host, index: usize, changes: Vec<(Key, Option<Item>)>) -> Result<()> {
+        let convert_change =
+            |(key, item): (Key, Option<Item>)| create_write(key, item.map_or(WriteKind::Delete, WriteKind::Put), None);
+        let check = self.build_write(index, |_| WriteKind::Check);
+        let writes: Vec<_> = changes.into_iter().map(convert_change).chain([check]).collect();
+        let create_request = |call: CallIdentity| {
+            let (ledger_key, writes, upload_duration) = (call.build_ledger_key(), writes.clone(), Duration::ZERO);
+            ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes, upload_duration })
+        };
+        match execute_call(host, create_request).await? {
+            ClientResponse::Transaction(TransactionResult::Committed(_)) => Ok(()),
+            ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
+                let failure = rejections.into_iter().flatten().next().map(|rejection| rejection.failure.to_string());
+                Err(BackupError::Permanent(format!("a change is refused: {}", failure.unwrap_or_default())))
+            }
+            _ => Err(create_response_error()),
+        }
+    }
+}
+
+/// Precedes the end of the job `job_id`, whether it has succeeded or failed. No task of it can write afterwards.
+pub(crate) async fn close_fences(host: &impl Host, job_id: u64) -> Result<()> {
+    let fence = Fence { state_table_id: open_state_table(host).await?, job_id, first_index: 0 };
+    let close_fence = async |index| {
+        let write = fence.build_write(index, |name| {
+            let text = format!(r#"{{"{SYSTEM_KEY_ATTRIBUTE}":{{"S":"{name}"}},"ended_job_id":{{"N":"{job_id}"}}}}"#);
+            WriteKind::Put(Item::from_json(&text).expect("the text is valid"))
+        });
+        match execute_call(host, |call| ClientRequest::Write(write.clone(), call)).await? {
+            ClientResponse::Write(Ok(_)) => Ok(()),
+            ClientResponse::Write(Err(rejection))
+                if matches!(rejection.failure, coppicedb_model::WriteFailure::ConditionFailed) =>
+            {
+                Ok(())
+            }
+            _ => Err(create_response_error()),
+        }
+    };
+    try_join_all((0..FENCE_COUNT).map(close_fence)).await.map(drop)
+}
+
+pub(crate) async fn apply_export(
+    host: &impl Host,
+    job_id: u64,
+    import: &IncrementalImport,
+    progress: &Progress,
+) -> Result<()> {
+    let &IncrementalImport { ref parent, ref export_id, ref table_name, table_id } = import;
+    let (table, Export { summary, files }) = read_next_export(host, parent, export_id, table_name).await?;
+    if table.id != table_id {
+        return Err(BackupError::Permanent(format!("the table {table_name} was deleted during the import")));
+    }
+    let set_tag = async |name: &str| {
+        let tags = [(name.into(), summary.export_to_time.clone().unwrap_or_default())].into();
+        change_table(host, table_name, TableChange::AddTags(tags)).await
+    };
+    set_tag(STARTED_TIME_TAG).await?;
+    let state_table_id = open_state_table(host).await?;
+    let choose_target =
+        |index| Target::ExistingTable(Fence { state_table_id, job_id, first_index: index * FENCES_PER_TASK });
+    let files = files.into_iter().map(|(object, file)| (object, Some(file))).collect();
+    import_files(host, parent, files, (table_id, &table.key_schema), choose_target, progress).await?;
+    set_tag(TIME_TAG).await
+}

@@ -1,0 +1,124 @@
+//! Fills a new table from an export of DynamoDB or from bare files, and applies incremental exports to it afterwards.
+
+mod csv_rows;
+mod decoder;
+pub(crate) mod incremental;
+pub(crate) mod task;
+
+use crate::jobs::dynamodb_format::{DataFile, ExportKind, is_export_directory, read_export};
+use crate::jobs::job::{JobKind, Progress};
+use crate::jobs::loading::{NewTable, spread_table};
+use crate::jobs::task::JobTask;
+use crate::{Archive, BackupError, Host, Location, ObjectInfo, Result};
+use coppicedb_model::{KeySchema, TableId};
+use coppicedb_protocol::TableSettings;
+use serde::{Deserialize, Serialize};
+use task::{ImportFileTask, Target};
+
+/// What the source of an import holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum ImportFormat {
+    /// One full export with its manifests.
+    #[default]
+    Export,
+    /// Files without a manifest. The extensions `gz` and `zst` mark compressed ones.
+    Files {
+        /// The only file to read. `None` selects all.
+        file_name: Option<String>,
+        /// `None` for files with one `{"Item": ...}` on each line.
+        csv: Option<CsvOptions>,
+    },
+}
+
+/// How CSV files are read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CsvOptions {
+    /// The byte between two fields.
+    pub delimiter: u8,
+    /// The names of the columns. `None` takes them from the first row of each file.
+    pub header: Option<Vec<String>>,
+}
+
+/// Each file with its entry in the manifest, if there is one.
+type SourceFiles = Vec<(ObjectInfo, Option<DataFile>)>;
+
+/// Returns false for the files that a file manager or another writer leaves, such as `.DS_Store` and `_SUCCESS`.
+fn is_data_file(name: &str) -> bool {
+    name.split('/').all(is_export_directory) && !name.rsplit('/').next().unwrap_or_default().starts_with('_')
+}
+
+/// Returns the files of `source`, and the tags that let incremental exports follow.
+async fn list_source_files(
+    host: &impl Host,
+    source: &Location,
+    format: &ImportFormat,
+) -> Result<(SourceFiles, TableSettings)> {
+    let archive = host.open_archive(source)?;
+    let ImportFormat::Files { file_name, .. } = format else {
+        let export = read_export(&archive, ExportKind::Full, None).await?;
+        let settings = TableSettings { tags: incremental::build_tags(&export.summary), ..TableSettings::default() };
+        return Ok((export.files.into_iter().map(|(object, file)| (object, Some(file))).collect(), settings));
+    };
+    let is_needed_directory = if file_name.is_some() { |_: &str| false } else { is_export_directory };
+    let mut objects = archive.list_objects_after("", "", is_needed_directory).await?;
+    objects.retain(|object| file_name.as_ref().map_or(is_data_file(&object.name), |name| *name == object.name));
+    if objects.is_empty() {
+        let name = file_name.as_deref().unwrap_or("to import");
+        return Err(BackupError::Permanent(format!("{} has no file {name}", source.url)));
+    }
+    Ok((objects.into_iter().map(|object| (object, None)).collect(), TableSettings::default()))
+}
+
+pub(crate) async fn plan_import(
+    host: &impl Host,
+    source: Location,
+    format: ImportFormat,
+    name: String,
+    key_schema: KeySchema,
+) -> Result<JobKind> {
+    let (_, settings) = list_source_files(host, &source, &format).await?;
+    Ok(JobKind::Import { source, table: NewTable { name, key_schema, settings }, format })
+}
+
+/// Runs a task for each of `files`. `choose_target` gets the index of a file.
+async fn import_files(
+    host: &impl Host,
+    source: &Location,
+    files: SourceFiles,
+    (table_id, key_schema): (TableId, &KeySchema),
+    choose_target: impl Fn(usize) -> Target,
+    progress: &Progress,
+) -> Result<()> {
+    let step_bytes = (progress.task_bytes as usize).min(host.get_config().object_bytes);
+    let create_task = |(index, (object, manifest_entry))| {
+        let (key_schema, target) = (key_schema.clone(), choose_target(index));
+        JobTask::ImportFile(ImportFileTask { object, manifest_entry, table_id, key_schema, target, step_bytes })
+    };
+    let tasks = files.into_iter().enumerate().map(create_task).collect();
+    let item_counts: Vec<u64> = progress.run_phase(host, "writing the items", source, tasks).await?;
+    progress.record_item_count(item_counts.into_iter().sum());
+    Ok(())
+}
+
+pub(crate) async fn import_table(
+    host: &impl Host,
+    job_id: u64,
+    source: &Location,
+    format: &ImportFormat,
+    table: &NewTable,
+    progress: &Progress,
+) -> Result<()> {
+    let (files, _) = list_source_files(host, source, format).await?;
+    let table_id = table.create_hidden(host, job_id).await?;
+    let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
+    let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
+    spread_table(host, table_id, part_count).await;
+    let csv = match format {
+        ImportFormat::Export => None,
+        ImportFormat::Files { csv, .. } => csv.clone(),
+    };
+    let choose_target = |_| Target::NewTable { csv: csv.clone() };
+    import_files(host, source, files, (table_id, &table.key_schema), choose_target, progress).await
+}

@@ -1,0 +1,62 @@
+//! Incremental exports that are applied to a table in use.
+
+use super::*;
+use std::cell::Cell;
+use std::rc::Rc;
+
+impl BackupCheck {
+    /// Stores an incremental export that deletes the item of `hash_key`, and makes [`TABLE_NAME`] its predecessor.
+    async fn prepare_deletion(&self, hash_key: u64) -> Result<Request> {
+        let table = self.find_table(TABLE_NAME).await?.context("no table")?;
+        let items = self.simulation.scan_items(table.id.get_range()).await?.context("the scan failed")?;
+        let is_deleted = |item: &&coppicedb_model::Item| {
+            item.get_attribute("pk").and_then(|value| value.as_str()) == Some(&hash_key.to_string())
+        };
+        let keys = table.key_schema.extract_key(items.iter().find(is_deleted).context("no item")?).to_json();
+        let time = "2027-01-08T12:00:00Z";
+        let summary = format!(
+            r#"{{"tableId":"t","itemCount":1,"outputFormat":"DYNAMODB_JSON","exportType":"INCREMENTAL_EXPORT",
+            "exportFromTime":"{time}","exportToTime":"{time}"}}"#
+        );
+        for (name, content) in [
+            ("e/manifest-summary.json", summary),
+            ("e/manifest-files.json", r#"{"itemCount":1,"dataFileS3Key":"data/changes.json"}"#.into()),
+            ("data/changes.json", format!(r#"{{"Keys":{keys}}}"#)),
+        ] {
+            self.host.archive.objects.borrow_mut().insert(name.into(), content.into());
+        }
+        let tags = [("coppice:import-source", "t"), ("coppice:import-time", time)];
+        self.change_table(TableChange::AddTags(tags.map(|(key, value)| (key.into(), value.into())).into())).await?;
+        let source = coppicedb_backup::Location { url: "memory/e".into(), s3_access: None };
+        Ok(Request::IncrementalImport { source, table: TABLE_NAME.into() })
+    }
+}
+
+#[test]
+fn test_task_that_outlasts_its_import_undoes_no_later_write() {
+    run_long_test(Duration::from_secs(600), async |check| {
+        check.put_item(1).await?;
+        let request = check.prepare_deletion(1).await?;
+        let read_count = Rc::new(Cell::new(0));
+        let counter = read_count.clone();
+        // The second reading of the file is the one that applies it.
+        check.intercept_requests(move |_, name| {
+            counter.update(|count| count + u64::from(name == "data/changes.json"));
+            Ok(Duration::from_secs(if name == "data/changes.json" && counter.get() == 2 { 120 } else { 0 }))
+        });
+        check.execute_request(request).await?;
+        while read_count.get() < 2 {
+            check.sleep_seconds(1).await;
+        }
+        // The next coordinator starts the task again, while the first one keeps waiting.
+        let coordinator = check.find_coordinator()?;
+        check.simulation.get_world().stop_process(coordinator, Termination::PowerLoss);
+        check.simulation.get_world().start_process(coordinator);
+        check.simulation.wait_until_replicated(None).await;
+        check.wait_for_job().await?;
+        check.check_items(TABLE_NAME, &[]).await?;
+        check.put_item(1).await?;
+        check.sleep_seconds(130).await;
+        check.check_items(TABLE_NAME, &[1]).await
+    });
+}
