@@ -149,7 +149,9 @@ def test_import_reads_bare_csv_and_json_files(fixture):
         url = f"s3://{BUCKET}/bare/{path}"
         assert fixture.run_command("import", name, "--format", name, *format_flags, *flags, url)["item_count"] == 2
         assert fixture.scan_items(name) == items
-    assert "other.txt: item 1" in fixture.run_command("import", "all", "--format=json", *flags, f"s3://{BUCKET}/bare/json")
+    assert "other.txt: item 1" in fixture.run_command(
+        "import", "all", "--format=json", *flags, f"s3://{BUCKET}/bare/json"
+    )
 
 
 def write_export(fixture, export_id, records, is_damaged=False, **summary):
