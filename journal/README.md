@@ -271,6 +271,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [881](decisions/881-independent-test-of-copies.md) An independent test of copies, moves and the init token
 - [882](decisions/882-repair-of-weakened-tests.md) The repair of five weakened tests
 - [894](decisions/894-incremental-imports.md) An incremental import writes through fenced transactions
+- [870](decisions/870-secondary-indexes.md) Secondary indexes as asynchronous feeds
 
 ## Bugs
 
