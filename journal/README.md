@@ -561,7 +561,6 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [405](bugs/7405-stale-dns-in-a-rolling-restart.md) a rolling restart behind a DNS cache stopped writes
 - [406](bugs/7406-alias-from-a-reused-ip-address.md) a reused IP address left two nodes on a relay
 - [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
-- [460](bugs/7460-promoted-gateway-outlived-a-rollback.md) a gateway that had become a data node outlived a rollback
 - [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
 - [420](bugs/7420-rollback-omits-a-node.md) a rollback that left out a node mixed two states of the cluster
 - [470](bugs/7470-lost-tables-test-lost-one-key-everywhere.md) the test of lost table files could lose one key on every node
