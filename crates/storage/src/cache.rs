@@ -1,6 +1,6 @@
 //! A byte-bounded cache of values and key lists, with CLOCK eviction behind a [`Probation`] queue.
 //!
-//! Invariant: a value that the cache returns is the store's current one, and a key list lacks no key of its range,
+//! Invariant: a value that the cache returns is the store's current one, and a key list lacks no key of its ranges,
 //! because every write passes through the cache. A list can name a key of a deleted range, which then has no value.
 //! Only spaces that are read are cached, so a follower's writes cost no lookup and take no memory from the leaders.
 //! A range deletion cannot enumerate a hash table, so it is recorded with an epoch and checked at lookup.
@@ -10,14 +10,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use coppicedb_model::{Key, KeyPosition, KeyRange, preload_memory};
+use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, preload_memory};
 use hashbrown::HashTable;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::SpaceId;
-use crate::key_list::{KeyList, RangeEntries, find_shared_position};
+use crate::key_list::{CollectedRange, KeyList, ListedPart, find_shared_position};
 use crate::popularity::Popularity;
 use crate::probation::{Candidate, Probation};
 use crate::slot_pool::SlotPool;
@@ -187,23 +187,27 @@ impl ItemCache {
         }
     }
 
-    /// Returns all entries of `range` in ascending order, if a key list covers it and every value is cached.
-    pub fn get_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
-        let position = find_shared_position(range)?.to_bytes();
-        let list = KeyList(self.read_slot(SlotKey(SlotKind::KeyList, space, &position))?);
-        let keys: SmallVec<[&[u8]; 128]> = list.list_keys(range)?.collect();
-        self.preload_entries(keys.iter().map(|&key| (space, key)));
-        keys.iter()
-            .map(|key| Some((list.0.slice_ref(key), self.read_slot(SlotKey(SlotKind::Value, space, key))?)))
-            .collect()
+    /// Returns the first part of a scan of `range`, if a key list covers its start. It does not count as a read.
+    pub fn find_listed_part(&mut self, space: SpaceId, range: &KeyRange, direction: Direction) -> Option<ListedPart> {
+        find_shared_position(range)?;
+        self.find_key_list(space, &range.start)?.into_listed_part(range, direction)
     }
 
-    /// Returns the keys of `range` whose values are not cached, if a key list covers it. It does not count as a read.
-    pub fn list_missing_keys(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<Key>> {
-        find_shared_position(range)?;
-        let list = self.find_key_list(space, &range.start)?;
-        let is_missing = |key: &&[u8]| self.find_valid_index(SlotKey(SlotKind::Value, space, key)).is_none();
-        Some(list.list_keys(range)?.filter(is_missing).map(Key::copy_from_slice).collect())
+    /// Like [`Self::find_listed_part`], and counts as a read of the list.
+    pub fn read_listed_part(&mut self, space: SpaceId, range: &KeyRange, direction: Direction) -> Option<ListedPart> {
+        let position = find_shared_position(range)?.to_bytes();
+        KeyList(self.read_slot(SlotKey(SlotKind::KeyList, space, &position))?).into_listed_part(range, direction)
+    }
+
+    /// Returns the cached value of a key that a scan visits. It does not raise the popularity of its hash key.
+    pub fn read_listed_value(&mut self, space: SpaceId, key: &[u8]) -> Option<Bytes> {
+        self.read_slot(SlotKey(SlotKind::Value, space, key))
+    }
+
+    /// Returns the size of the cached value of `key`. It does not count as a read.
+    pub fn find_value_size(&mut self, space: SpaceId, key: &[u8]) -> Option<usize> {
+        let index = self.find_valid_index(SlotKey(SlotKind::Value, space, key))?;
+        Some(self.slots.get(index)?.value.len())
     }
 
     /// Sets the value of `key`. `value` must not be a slice of a larger allocation.
@@ -212,12 +216,13 @@ impl ItemCache {
         self.store_slot(SlotKey(SlotKind::Value, space, key), value);
     }
 
-    /// Adds all `entries` of `range`, whose keys share a position. They are in ascending order.
-    pub fn insert_range(&mut self, space: SpaceId, range: &KeyRange, entries: RangeEntries) {
+    /// Adds a range to the key list of its hash key. It replaces the other ranges if they do not fit beside it.
+    pub fn insert_range(&mut self, space: SpaceId, CollectedRange { range, entries }: CollectedRange) {
         self.register_space(space).has_key_lists = true;
-        let list = KeyList::new(range, entries.iter().map(|(key, _)| &key[..]));
-        // A range with many deleted keys is read in several steps.
-        let list = self.find_key_list(space, &range.start).and_then(|other| list.join_list(&other)).unwrap_or(list);
+        let iterate_keys = || entries.iter().map(|(key, _)| &key[..]);
+        let earlier_list = self.find_key_list(space, &range.start);
+        let list = earlier_list.as_ref().and_then(|list| list.add_range(&range, iterate_keys()));
+        let list = list.unwrap_or_else(|| KeyList::new(&range, iterate_keys()));
         entries.into_iter().for_each(|(key, value)| self.store_slot(SlotKey(SlotKind::Value, space, &key), value));
         self.store_slot(SlotKey(SlotKind::KeyList, space, &KeyPosition::from_key(&range.start).to_bytes()), list.0);
     }

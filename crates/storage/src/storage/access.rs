@@ -13,6 +13,9 @@ use crate::key_list::RangeCollector;
 use crate::store::Layers;
 use crate::{SpaceId, Storage, StoreSnapshot, Visitor};
 
+/// A scan preloads this many cached values at a time, since its visitor can stop at any of them.
+const PRELOADED_VALUE_COUNT: usize = 16;
+
 impl Storage {
     /// Returns the value of `key`. After an engine error the result is meaningless, and [`Self::get_failure`] is set or
     /// [`Self::get_damaged_read_count`] has grown.
@@ -68,7 +71,7 @@ impl Storage {
     /// Like [`Self::scan`], with a limit of work. At that limit it returns the bound between the passed keys and the
     /// others, for [`KeyRange::split_at`]. Neither part is empty.
     ///
-    /// A short range within one hash key is cached once it has been read to its end.
+    /// Within one hash key, the part of `range` that a scan has passed is cached if it is short.
     pub fn scan_step(
         &mut self,
         space: SpaceId,
@@ -77,17 +80,17 @@ impl Storage {
         visit: &mut Visitor<'_>,
     ) -> Option<Key> {
         self.counters.scan_count += 1;
-        if let Some(entries) = self.read_listed_range(space, range) {
+        let damaged_read_count = self.get_damaged_read_count();
+        let Some(unread) = self.scan_listed_part(space, range, direction, visit) else {
             self.counters.cached_scan_count += 1;
-            match direction {
-                Direction::Forward => entries.iter().all(|(key, value)| visit(key, value)),
-                Direction::Backward => entries.iter().rev().all(|(key, value)| visit(key, value)),
-            };
+            return None;
+        };
+        let range = &unread;
+        if self.get_damaged_read_count() != damaged_read_count {
             return None;
         }
-        let mut collector = RangeCollector::new(range);
+        let mut collector = RangeCollector::new(range, direction);
         let mut empty_range = None;
-        let damaged_read_count = self.get_damaged_read_count();
         let step = self.layers.scan_step(space, range, direction, &mut |key, value| {
             empty_range.get_or_insert_with(|| match direction {
                 Direction::Forward => KeyRange { start: range.start.clone(), end: Key::copy_from_slice(key) },
@@ -101,22 +104,45 @@ impl Storage {
         let passed_range = step.pause_key.as_ref().map(|pause_key| range.split_at(pause_key, direction).0);
         let passed_range = passed_range.as_ref().unwrap_or(range);
         self.collapse_deleted_keys(space, empty_range.as_ref().unwrap_or(passed_range), step.leading_deleted_count);
-        if let Some(entries) = collector.into_entries(direction) {
-            self.cache.insert_range(space, passed_range, entries);
+        if let Some(collected_range) = collector.into_passed_range(step.pause_key.as_ref()) {
+            self.cache.insert_range(space, collected_range);
         }
         step.pause_key
     }
 
-    /// Returns the entries of `range` if a key list covers it. A few values that were evicted are read one by one.
-    fn read_listed_range(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<(Bytes, Bytes)>> {
-        self.cache.get_range(space, range).or_else(|| {
-            for key in
-                self.cache.list_missing_keys(space, range).filter(|keys| keys.len() <= MAX_MISSING_VALUE_COUNT)?
-            {
-                self.get(space, &key)?;
+    /// Visits the first entries of `range` that a key list names. Returns the part that remains to be read, or `None`
+    /// if the scan has ended.
+    fn scan_listed_part(
+        &mut self,
+        space: SpaceId,
+        range: &KeyRange,
+        direction: Direction,
+        visit: &mut Visitor<'_>,
+    ) -> Option<KeyRange> {
+        let Some(part) = self.cache.read_listed_part(space, range, direction) else { return Some(range.clone()) };
+        let keys = part.list_keys();
+        for (index, &key) in keys.iter().enumerate() {
+            if index.is_multiple_of(PRELOADED_VALUE_COUNT) {
+                self.cache.preload_entries(keys[index..].iter().take(PRELOADED_VALUE_COUNT).map(|&key| (space, key)));
             }
-            self.cache.get_range(space, range)
-        })
+            let value = self.cache.read_listed_value(space, key);
+            let Some(value) = value.or_else(|| self.read_evicted_value(space, &keys[index..])) else {
+                return Some(match direction {
+                    Direction::Forward => KeyRange { start: Key::copy_from_slice(key), end: range.end.clone() },
+                    Direction::Backward => KeyRange { start: range.start.clone(), end: get_next_key(key) },
+                });
+            };
+            if !visit(key, &value) {
+                return None;
+            }
+        }
+        Some(part.unlisted_range.clone()).filter(|range| !range.is_empty())
+    }
+
+    /// Reads the first of `keys` by itself, unless so many of them lack a cached value that a scan costs less.
+    fn read_evicted_value(&mut self, space: SpaceId, keys: &[&[u8]]) -> Option<Bytes> {
+        let mut missing_keys = keys.iter().filter(|key| self.cache.find_value_size(space, key).is_none());
+        if missing_keys.nth(MAX_MISSING_VALUE_COUNT).is_some() { None } else { self.get(space, keys[0]) }
     }
 
     /// Deletes `empty_range` if it has many deleted keys, as the head of a queue does. That changes no content, and

@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use super::EventKind;
 use crate::engine_copy::EngineCopy;
-use crate::key_list::{MAX_KEY_COUNT, MAX_VALUE_BYTES, RangeCollector, RangeEntries, find_shared_position};
+use crate::key_list::{CollectedRange, MAX_KEY_COUNT, MAX_VALUE_BYTES, RangeCollector, find_shared_position};
 use crate::{Engine, ReadAhead, SpaceId, Storage, StorageError, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
@@ -54,8 +54,8 @@ pub enum ScanPriority {
 enum Target {
     /// The job fills in the values. They can be those that the cache lacks for a scan.
     Values(Vec<(Key, Option<Bytes>)>, Option<ScanExtent>),
-    /// The job copies a range that can be cached.
-    Range(ScanExtent, Option<RangeEntries>),
+    /// The job copies the part of the range that the scan needs, if it can be cached.
+    Range(ScanExtent, Option<CollectedRange>),
     /// The job ends the range at the last key at which a step of the given size can start, and copies the steps.
     Window(KeyRange, usize, Option<EngineCopy>),
 }
@@ -102,8 +102,8 @@ impl PrefetchJob {
                 entries
                     .retain_mut(|(_, value)| results.next().and_then(Result::ok).map(|found| *value = found).is_some());
             }
-            Target::Range(extent, entries) => {
-                *entries = read_short_range(&*self.engine, self.space, extent)
+            Target::Range(extent, collected_range) => {
+                *collected_range = read_short_range(&*self.engine, self.space, extent)
                     .or_else(|| scan_extent(&*self.engine, self.space, extent, self.max_step_work));
             }
             Target::Window(range, step_bytes, copy) => {
@@ -116,17 +116,23 @@ impl PrefetchJob {
 }
 
 /// Returns the entries of `extent` from one read, if its scan will need all of them and they can be cached.
-fn read_short_range(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent) -> Option<RangeEntries> {
+fn read_short_range(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent) -> Option<CollectedRange> {
     find_shared_position(&extent.range).filter(|_| extent.max_entry_count > MAX_KEY_COUNT)?;
-    let mut collector = RangeCollector::new(&extent.range);
+    let mut collector = RangeCollector::new(&extent.range, Direction::Forward);
     let size = ReadAhead { max_bytes: 2 * extent.max_size_bytes.min(MAX_VALUE_BYTES), may_pause: false };
-    engine.read_range(space, &extent.range, size, &mut |key, value| collector.add_entry(key, value, true))?;
-    collector.into_entries(Direction::Forward)
+    let step =
+        engine.read_range(space, &extent.range, size, &mut |key, value| collector.add_entry(key, value, true))?;
+    collector.into_passed_range(step.pause_key.as_ref())
 }
 
-/// Brings the blocks of `extent` into the engine's cache. Returns the entries of its range if they can be cached.
-fn scan_extent(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent, max_step_work: usize) -> Option<RangeEntries> {
-    let mut collector = RangeCollector::new(&extent.range);
+/// Brings the blocks of `extent` into the engine's cache. Returns its entries if they can be cached.
+fn scan_extent(
+    engine: &dyn Engine,
+    space: SpaceId,
+    extent: &ScanExtent,
+    max_step_work: usize,
+) -> Option<CollectedRange> {
+    let mut collector = RangeCollector::new(&extent.range, extent.direction);
     let mut entry_count = 0;
     let mut size_bytes = 0;
     let mut visit = |key: &[u8], value: &[u8]| {
@@ -137,7 +143,7 @@ fn scan_extent(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent, max_ste
     };
     // The caller's step reads no file, so it gets further with the same work.
     let step = engine.scan_step(space, &extent.range, extent.direction, max_step_work.saturating_mul(2), &mut visit);
-    collector.into_entries(extent.direction).filter(|_| step.is_ok_and(|step| step.pause_key.is_none()))
+    collector.into_passed_range(step.ok()?.pause_key.as_ref())
 }
 
 /// A part of a long scan.
@@ -218,15 +224,8 @@ impl Storage {
         if !self.should_prefetch() {
             return false;
         }
-        let extent = extent();
-        let target = match self.list_missing_values(space, &extent.range) {
-            Some(keys) if keys.is_empty() => None,
-            Some(keys) if keys.len() <= MAX_MISSING_VALUE_COUNT => {
-                self.counters.completed_range_count += 1;
-                Some(Target::Values(keys.into_iter().map(|key| (key, None)).collect(), Some(extent)))
-            }
-            _ => self.create_range_target(space, extent),
-        };
+        let target = self.plan_range_prefetch(space, extent(), MAX_MISSING_VALUE_COUNT);
+        self.counters.completed_range_count += u64::from(matches!(target, Some(Target::Values(..))));
         target.map(|target| self.add_prefetch_job(space, target, Some(tag))).is_some()
     }
 
@@ -309,27 +308,46 @@ impl Storage {
             _ if is_outdated => {}
             Target::Values(entries, extent) => {
                 self.keep_values(job.space, entries);
-                let extent = extent.filter(|extent| {
-                    self.list_missing_values(job.space, &extent.range).is_none_or(|keys| !keys.is_empty())
-                });
-                if let Some(target) = extent.and_then(|extent| self.create_range_target(job.space, extent)) {
+                if let Some(target) = extent.and_then(|extent| self.plan_range_prefetch(job.space, extent, 0)) {
                     return self.add_prefetch_job(job.space, target, job.tag);
                 }
             }
-            Target::Range(extent, Some(entries)) => self.keep_range(job.space, &extent.range, &entries),
+            Target::Range(_, Some(collected_range)) => self.keep_range(job.space, &collected_range),
             Target::Range(_, None) => {}
         }
         self.prefetches.finished_tags.extend(job.tag);
     }
 
-    /// Returns the keys of `range` whose values only the engine has, if a key list covers it. Caches the buffered ones.
-    fn list_missing_values(&mut self, space: SpaceId, range: &KeyRange) -> Option<Vec<Key>> {
-        let mut keys = self.cache.list_missing_keys(space, range)?;
-        keys.retain(|key| {
-            let value = self.layers.get_buffered(space, key).flatten();
-            value.map(|value| self.cache.insert(space, key, Bytes::copy_from_slice(value))).is_none()
-        });
-        Some(keys)
+    /// Returns what the scan of `extent` needs from the engine. Up to `max_value_count` values of listed keys are read
+    /// one by one.
+    fn plan_range_prefetch(&mut self, space: SpaceId, extent: ScanExtent, max_value_count: usize) -> Option<Target> {
+        let Some(part) = self.cache.find_listed_part(space, &extent.range, extent.direction) else {
+            return self.create_range_target(space, extent);
+        };
+        let mut unlisted = ScanExtent { range: part.unlisted_range.clone(), ..extent };
+        let mut missing_entries = Vec::new();
+        for key in part.list_keys().into_iter().take(extent.max_entry_count) {
+            let size_bytes = self.cache_buffered_value(space, key);
+            missing_entries.extend(size_bytes.is_none().then(|| (Key::copy_from_slice(key), None)));
+            unlisted.max_entry_count -= 1;
+            unlisted.max_size_bytes = unlisted.max_size_bytes.saturating_sub(size_bytes.unwrap_or(0));
+        }
+        let needs_unlisted = !unlisted.range.is_empty() && unlisted.max_entry_count > 0 && unlisted.max_size_bytes > 0;
+        match (missing_entries.len(), needs_unlisted) {
+            (0, false) => None,
+            (0, true) => self.create_range_target(space, unlisted),
+            (count, false) if count <= max_value_count => Some(Target::Values(missing_entries, Some(extent))),
+            _ => self.create_range_target(space, extent),
+        }
+    }
+
+    /// Returns the size of the value of `key`, which is then cached, or `None` if only the engine can have one.
+    fn cache_buffered_value(&mut self, space: SpaceId, key: &[u8]) -> Option<usize> {
+        self.cache.find_value_size(space, key).or_else(|| {
+            let value = self.layers.get_buffered(space, key)??;
+            self.cache.insert(space, key, Bytes::copy_from_slice(value));
+            Some(value.len())
+        })
     }
 
     /// Returns `None` if the write buffers have deleted the whole range.
@@ -352,16 +370,16 @@ impl Storage {
     }
 
     /// Caches `range` as the write buffers show it on top of the engine's `entries`.
-    fn keep_range(&mut self, space: SpaceId, range: &KeyRange, entries: &RangeEntries) {
+    fn keep_range(&mut self, space: SpaceId, CollectedRange { range, entries }: &CollectedRange) {
         let mut scan_base = |part: &KeyRange, visit: &mut Visitor<'_>| {
             entries.iter().filter(|(key, _)| part.contains(key)).all(|(key, value)| visit(key, value));
             None
         };
-        let mut collector = RangeCollector::new(range);
+        let mut collector = RangeCollector::new(range, Direction::Forward);
         let mut visit = |key: &[u8], value: &[u8]| collector.add_entry(key, value, true);
         let pause_key = self.layers.scan_buffers(space, range, Direction::Forward, &mut scan_base, &mut visit);
-        if let Some(entries) = collector.into_entries(Direction::Forward).filter(|_| pause_key.is_none()) {
-            self.cache.insert_range(space, range, entries);
+        if let Some(collected_range) = collector.into_passed_range(pause_key.as_ref()) {
+            self.cache.insert_range(space, collected_range);
         }
     }
 

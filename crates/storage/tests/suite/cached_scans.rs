@@ -3,7 +3,7 @@
 use coppicedb_model::{Direction, Key, KeyRange, POSITION_BYTES};
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::model_check::StoreModel;
-use coppicedb_storage::{SpaceId, Storage, StorageConfig};
+use coppicedb_storage::{ScanExtent, SpaceId, Storage, StorageConfig};
 
 use crate::{complete_checkpoint, create_config};
 
@@ -14,15 +14,69 @@ fn build_key(index: u16) -> Key {
     [&PREFIX[..], &index.to_be_bytes()].concat().into()
 }
 
-/// Returns the number of entries of the hash key, and whether the cache answered.
-fn scan_hash_key(storage: &mut Storage) -> (usize, bool) {
+/// Returns the number of visited entries, which is at most `limit`, and whether the cache answered.
+fn scan_range(storage: &mut Storage, range: &KeyRange, direction: Direction, limit: usize) -> (usize, bool) {
     let mut entry_count = 0;
     let cached_count = storage.get_statistics().cached_scan_count;
-    storage.scan(SPACE, &KeyRange::from_prefix(&PREFIX), Direction::Forward, &mut |_, _| {
+    storage.scan(SPACE, range, direction, &mut |_, _| {
         entry_count += 1;
-        true
+        entry_count < limit
     });
     (entry_count, storage.get_statistics().cached_scan_count > cached_count)
+}
+
+fn scan_hash_key(storage: &mut Storage) -> (usize, bool) {
+    scan_range(storage, &KeyRange::from_prefix(&PREFIX), Direction::Forward, usize::MAX)
+}
+
+/// Returns a storage whose engine has one hash key that is too long for a key list.
+fn open_long_hash_key(is_cold: bool) -> Storage {
+    let disk = MemoryDisk::new(1);
+    disk.set_cold(is_cold);
+    let config = StorageConfig { cache_bytes: 1 << 20, max_scan_step_work: 1_000, ..create_config() };
+    let mut opened = Storage::open(disk.create_disk(), config).unwrap();
+    (0..1_000).for_each(|index| opened.storage.put(SPACE, &build_key(index), b"value"));
+    complete_checkpoint(&mut opened, "state");
+    opened.storage
+}
+
+/// Both ends with a limit, and a sort key condition. Each has 10 entries.
+fn list_partial_scans() -> [(KeyRange, Direction, usize); 3] {
+    [
+        (KeyRange::from_prefix(&PREFIX), Direction::Forward, 10),
+        (KeyRange::from_prefix(&PREFIX), Direction::Backward, 10),
+        (KeyRange { start: build_key(500), end: build_key(510) }, Direction::Backward, usize::MAX),
+    ]
+}
+
+#[test]
+fn test_partial_scans_of_one_hash_key_stay_cached_together() {
+    let storage = &mut open_long_hash_key(false);
+    for is_cached in [false, true] {
+        for (range, direction, limit) in list_partial_scans() {
+            assert_eq!(scan_range(storage, &range, direction, limit), (10, is_cached), "range={range:?}");
+        }
+    }
+    let range = KeyRange::from_prefix(&PREFIX);
+    storage.insert_new(SPACE, &build_key(1_000), b"value");
+    assert_eq!(scan_range(storage, &range, Direction::Backward, 11), (11, true));
+    storage.delete(SPACE, &build_key(0));
+    let results = [(); 2].map(|()| scan_range(storage, &range, Direction::Forward, 10));
+    assert_eq!(results, [(10, false), (10, true)]);
+}
+
+#[test]
+fn test_partial_scan_is_prefetched_once() {
+    let storage = &mut open_long_hash_key(true);
+    for needs_prefetch in [true, false] {
+        for (range, direction, limit) in list_partial_scans() {
+            let extent = ScanExtent { range: range.clone(), direction, max_entry_count: limit, max_size_bytes: 999 };
+            assert_eq!(storage.prefetch_range(SPACE, || extent, (0, 0)), needs_prefetch, "range={range:?}");
+            let events: Vec<_> = storage.take_prefetch_jobs().map(|job| job.run()).collect();
+            events.into_iter().for_each(|event| storage.handle_event(event));
+            assert_eq!(scan_range(storage, &range, direction, limit), (10, true), "range={range:?}");
+        }
+    }
 }
 
 #[test]
