@@ -166,6 +166,8 @@ class Cluster(LocalCluster[Node]):
             arguments = [*node_arguments, *(topology.last_node_arguments if port == ports[-1] else ())]
             arguments += ["--direct-io"] if self.options.direct_io else []
             self.add_node(flags, arguments, prefix)
+        if getattr(self.options, "tls", False):
+            self.use_tls()
         self.bootstrap_cluster()
         wait_until(
             lambda: sum(node["leader_count"] > 0 for node in self.query_json("status")["nodes"]) == len(ports),

@@ -10,6 +10,7 @@ import re
 import secrets
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -79,6 +80,14 @@ class Node:
         self.data_directory = Path(str(flags["--data-dir"]))
         self.log_file = log_file
         self.is_started = False
+        self.opener = OPENER
+
+    def use_tls(self, ca_file: Path) -> None:
+        """Makes the next start serve TLS, with a certificate that `ca_file` verifies."""
+        self.command.append("--tls")
+        self.endpoint = self.endpoint.replace("http:", "https:")
+        tls_handler = urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file))
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls_handler)
 
     def start_process(self, environment: Mapping[str, str] | None = None) -> None:
         """Starts the node, with the variables of `environment` in addition to those of this process."""
@@ -114,14 +123,14 @@ class Node:
     def read_health(self) -> dict[str, Any]:
         """Returns the body of /health, or an empty one unless the node is ready."""
         try:
-            with OPENER.open(f"{self.endpoint}/health", timeout=5) as response:
+            with self.opener.open(f"{self.endpoint}/health", timeout=5) as response:
                 return dict(json.load(response))
         except OSError:
             return {}
 
     def read_metrics(self, labels: str = "") -> dict[str, float]:
         """Returns the sum of each metric's series whose labels start with `labels`, by its name without `coppice_`."""
-        with OPENER.open(f"{self.endpoint}/metrics", timeout=10) as response:
+        with self.opener.open(f"{self.endpoint}/metrics", timeout=10) as response:
             text = response.read().decode()
         samples = re.findall(rf"^coppice_(\w+){re.escape(labels)}.* (\S+)$", text, re.MULTILINE)
         totals: dict[str, float] = {}
@@ -184,6 +193,16 @@ class LocalCluster(Generic[NodeType]):
         self.nodes.append(node)
         self.endpoints.append(node.endpoint)
         return node
+
+    def use_tls(self) -> None:
+        """Makes the nodes, which must not have started, and the commands use TLS."""
+        ca_file = self.directory / "cluster.ca.pem"
+        flags = [f"--cluster-key-file={self.directory / 'cluster.key'}", f"--ca-file={ca_file}"]
+        subprocess.run([self.binary, "keygen", "--ca-only", *flags], check=True, stdout=subprocess.DEVNULL)
+        self.credential_flags.append(f"--ca-file={ca_file}")
+        for node in self.nodes:
+            node.use_tls(ca_file)
+        self.endpoints = [node.endpoint for node in self.nodes]
 
     def bootstrap_cluster(self) -> None:
         """Starts the nodes, runs `coppice init`, and returns once every group has its replicas."""

@@ -22,8 +22,8 @@ PEAK_CONCURRENCY = 768
 BYTES_PER_ITEM_WRITE = 1100
 MIN_PEAK_SHARE = 0.2
 RATE_REDUCTION = 0.9
-START_DELAY_SECONDS = 2
-WARMUP_SECONDS = 2
+START_DELAY_SECONDS = 3
+WARMUP_SECONDS = 3
 
 
 def count_device_reads(directory: Path) -> int:
@@ -103,6 +103,7 @@ def parse_options() -> argparse.Namespace:
     parser = create_parser(__doc__, memory_mib=1024)
     parser.set_defaults(client_cores="6-15", client_threads=6)
     parser.add_argument("--size-mib", type=int, default=10_240, help="data; beyond --memory-mib it implies --direct-io")
+    parser.add_argument("--tls", action="store_true", help="the clients use https://")
     parser.add_argument("--rate-per-core", type=float, help="the first rate to run for --duration; no probe runs")
     parser.add_argument("--probe-count", type=int, default=4, help="steps of the bisection")
     parser.add_argument("--probe-duration", type=int, default=10, help="seconds of each probe and of the closed loop")
