@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// The replicas of a group in a cluster that has at least this many processes.
-const REPLICA_COUNT: usize = 3;
+pub(crate) const REPLICA_COUNT: usize = 3;
 
 /// A kind of failure domain, from the widest to the narrowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

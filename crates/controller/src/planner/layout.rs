@@ -1,5 +1,6 @@
 //! An index of the target placement that finds the best node for a replica without visiting every node.
 
+use super::byte_shares::compute_byte_shares;
 use super::shards::count_common_shards;
 use super::{NodeObservation, Observations, Volumes};
 use crate::DiskSpace;
@@ -22,10 +23,12 @@ const COPY_BYTES_PER_SECOND: u64 = 16 << 20;
 const NODES_PER_EVACUATED_NODE: usize = 5;
 const CANDIDATE_ZONE_COUNT: usize = 3;
 const CANDIDATES_PER_ZONE: usize = 6;
+/// One replica on a node of weight 1, in the unit of [`Cost::replica_fill`].
+pub(super) const REPLICA_FILL: u32 = 1_024;
 
 pub(super) type NodeIndex = usize;
 
-/// Orders the nodes of a zone: whether it is degraded, whether it is at its move limit, and its replica count.
+/// Orders the nodes of a zone: whether it is degraded, whether it is at its move limit, and [`Cost::replica_fill`].
 type Fill = (bool, bool, u32);
 
 #[derive(Debug, Default)]
@@ -52,6 +55,8 @@ pub(super) struct NodeSlot {
     pub shard_index: usize,
     /// Replicas of data groups.
     pub replica_count: u32,
+    /// Its share of the replicas, relative to the mean.
+    weight: f64,
     pub incoming_count: u32,
     pub outgoing_count: u32,
     /// For each [`DomainLevel`], the index of its domain.
@@ -69,8 +74,13 @@ impl NodeSlot {
         self.domains[DomainLevel::Zone as usize]
     }
 
+    /// Returns the [`Cost::replica_fill`] of one more replica beside `other_count` others.
+    pub fn compute_replica_fill(&self, other_count: u32) -> u32 {
+        ((f64::from(other_count) + 0.5) * f64::from(REPLICA_FILL) / self.weight) as u32
+    }
+
     fn get_fill(&self) -> Fill {
-        (self.is_degraded, self.incoming_count >= MAX_MOVE_COUNT, self.replica_count)
+        (self.is_degraded, self.incoming_count >= MAX_MOVE_COUNT, self.compute_replica_fill(self.replica_count))
     }
 }
 
@@ -84,7 +94,8 @@ pub(super) struct Cost {
     pub is_degraded: bool,
     pub peer_excess: usize,
     pub is_at_move_limit: bool,
-    pub replica_count: u32,
+    /// In proportion to the increase of the node's squared replica count over its weight.
+    pub replica_fill: u32,
     pub new_peer_count: usize,
     pub exceeds_peer_limit: bool,
     pub node: NodeIndex,
@@ -128,6 +139,8 @@ impl<'a> Layout<'a> {
         let mut process_indexes = FxHashMap::default();
         let superseded_nodes = crate::topology::find_superseded_nodes(map);
         let shard_count = count_common_shards(map);
+        let volumes = Volumes::from_observations(map, observations);
+        let shares = compute_byte_shares(map, &volumes);
         let nodes: Vec<NodeSlot> = (map.nodes.values())
             .map(|node| {
                 let is_leaving = matches!(node.state, NodeState::Draining | NodeState::Removed)
@@ -148,6 +161,7 @@ impl<'a> Layout<'a> {
                     disk,
                     reported_disk: (!observations.unreported_nodes.contains(&node.id)).then_some(disk),
                     process_id: node.process_id,
+                    weight: shares.get(&node.process_id).map_or(1.0, |share| share.weight),
                     shard_index: node.shard_index as usize % shard_count,
                     domains: [
                         intern_name(&mut zone_indexes, &node.zone),
@@ -165,9 +179,8 @@ impl<'a> Layout<'a> {
         let candidates = Candidates { zones: vec![BTreeSet::new(); zone_indexes.len()], zone_order: BTreeSet::new() };
         let up_nodes = nodes.iter().filter(|node| node.is_up);
         let degraded_count = up_nodes.clone().filter(|node| node.is_degraded).count();
-        let get_size_bytes = |group_id| observations.groups.get(&group_id).map_or(0, |group| group.load.size_bytes);
         let mut layout = Self {
-            volumes: Volumes::new(map, |node_id| observations.get_disk(node_id), get_size_bytes),
+            volumes,
             failure_domains: FailureDomains::new(map),
             can_replace_degraded_nodes: degraded_count * NODES_PER_EVACUATED_NODE <= up_nodes.count(),
             degraded_timeout: map.settings.replacement_timeout * DEGRADED_TIMEOUT_FACTOR,
@@ -319,7 +332,7 @@ impl<'a> Layout<'a> {
             is_degraded: slot.is_degraded,
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,
-            replica_count: slot.replica_count,
+            replica_fill: slot.compute_replica_fill(slot.replica_count),
             new_peer_count,
             exceeds_peer_limit,
             node,

@@ -1,28 +1,67 @@
 //! Evens out the number of groups that each node leads.
+//!
+//! Invariant: no transfer for that purpose gives a node more load than the busiest one already leads.
 
 use super::layout::NodeIndex;
 
 /// Bounds one search, so that planning stays linear in the node count.
 const MAX_VISITED_COUNT: usize = 64;
 
-/// Reorders `targets`, whose first nodes are the leaders, along chains of groups that each end at a node with at least
-/// two leaders fewer than the chain's start. `leader_counts` also covers the groups that are not in `targets`.
-pub(super) fn balance_leaders(targets: &mut [&mut [NodeIndex]], leader_counts: &mut [u32]) {
-    let mut led_groups = vec![Vec::new(); leader_counts.len()];
-    targets.iter().enumerate().for_each(|(group, target)| led_groups[target[0]].push(group));
-    let min_count = targets.iter().flat_map(|target| target.iter()).map(|&node| leader_counts[node]).min().unwrap_or(0);
+/// The data groups whose preferred leader each node is.
+pub(super) struct Leaderships {
+    pub counts: Vec<u32>,
+    loads: Vec<f64>,
+    max_load: f64,
+}
 
-    for start in 0..leader_counts.len() {
-        while leader_counts[start] >= min_count + 2
-            && let Some(chain) = find_chain(start, targets, &led_groups, leader_counts)
+impl Leaderships {
+    /// `groups` has each group's leader and load. Any node may lead `light_load`.
+    pub fn new(node_count: usize, groups: impl Iterator<Item = (NodeIndex, f64)>, light_load: f64) -> Self {
+        let (mut counts, mut loads) = (vec![0; node_count], vec![0.0; node_count]);
+        for (leader, load) in groups {
+            counts[leader] += 1;
+            loads[leader] += load;
+        }
+        let max_load = loads.iter().copied().fold(light_load, f64::max);
+        Self { counts, loads, max_load }
+    }
+
+    pub fn can_add_load(&self, node: NodeIndex, load: f64) -> bool {
+        self.loads[node] + load <= self.max_load
+    }
+
+    pub fn transfer_group(&mut self, from: NodeIndex, to: NodeIndex, load: f64) {
+        self.counts[from] -= 1;
+        self.loads[from] -= load;
+        self.counts[to] += 1;
+        self.loads[to] += load;
+    }
+}
+
+/// A group whose leadership may move among `members`. The first one is its leader.
+pub(super) struct LeaderCandidates<'a> {
+    pub members: &'a mut [NodeIndex],
+    pub load: f64,
+}
+
+/// Reorders the members of `groups` along chains of groups that each end at a node with at least two leaders fewer than
+/// the chain's start. `leaderships` also covers the other groups.
+pub(super) fn balance_leaders(groups: &mut [LeaderCandidates<'_>], leaderships: &mut Leaderships) {
+    let mut led_groups = vec![Vec::new(); leaderships.counts.len()];
+    groups.iter().enumerate().for_each(|(index, group)| led_groups[group.members[0]].push(index));
+    let members = groups.iter().flat_map(|group| group.members.iter());
+    let min_count = members.map(|&node| leaderships.counts[node]).min().unwrap_or(0);
+
+    for start in 0..leaderships.counts.len() {
+        while leaderships.counts[start] >= min_count + 2
+            && let Some(chain) = find_chain(start, groups, &led_groups, leaderships)
         {
             for (group, node) in chain {
-                let previous = targets[group][0];
-                targets[group].sort_by_key(|&member| member != node);
+                let previous = groups[group].members[0];
+                groups[group].members.sort_by_key(|&member| member != node);
                 led_groups[previous].retain(|&other| other != group);
                 led_groups[node].push(group);
-                leader_counts[previous] -= 1;
-                leader_counts[node] += 1;
+                leaderships.transfer_group(previous, node, groups[group].load);
             }
         }
     }
@@ -31,24 +70,28 @@ pub(super) fn balance_leaders(targets: &mut [&mut [NodeIndex]], leader_counts: &
 /// Searches breadth first, and returns each group of the chain with its next leader.
 fn find_chain(
     start: NodeIndex,
-    targets: &[&mut [NodeIndex]],
+    groups: &[LeaderCandidates<'_>],
     led_groups: &[Vec<usize>],
-    leader_counts: &[u32],
+    leaderships: &Leaderships,
 ) -> Option<Vec<(usize, NodeIndex)>> {
     // Each entry is a node, the group that leads to it, and the position of that group's leader.
     let mut visited = vec![(start, 0, 0)];
     let mut position = 0;
     while position < visited.len().min(MAX_VISITED_COUNT) {
-        for &group in &led_groups[visited[position].0] {
-            for &node in &targets[group][1..] {
-                if leader_counts[node] + 2 <= leader_counts[start] {
-                    let mut chain = vec![(group, node)];
-                    while position > 0 {
-                        let (node, group, parent) = visited[position];
-                        chain.push((group, node));
-                        position = parent;
+        let (leader, received_group, _) = visited[position];
+        for &group in &led_groups[leader] {
+            let load = groups[group].load;
+            if position > 0 && !leaderships.can_add_load(leader, groups[received_group].load - load) {
+                continue;
+            }
+            for &node in &groups[group].members[1..] {
+                if leaderships.counts[node] + 2 <= leaderships.counts[start] && leaderships.can_add_load(node, load) {
+                    let parents = std::iter::successors(Some(position), |&position| Some(visited[position].2));
+                    let links = parents.take_while(|&position| position > 0).map(|position| visited[position]);
+                    // A node that is already in the chain would receive two groups.
+                    if links.clone().all(|link| link.0 != node) {
+                        return Some([(group, node)].into_iter().chain(links.map(|link| (link.1, link.0))).collect());
                     }
-                    return Some(chain);
                 }
                 if visited.len() < MAX_VISITED_COUNT && visited.iter().all(|entry| entry.0 != node) {
                     visited.push((node, group, position));

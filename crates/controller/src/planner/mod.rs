@@ -3,6 +3,7 @@
 //! Invariant: every optional move lowers a cost that no other move raises, so nothing moves back and forth.
 
 mod absences;
+mod byte_shares;
 mod capacity;
 mod layout;
 mod leaders;
@@ -19,7 +20,7 @@ pub use placement::{PlacementMove, plan_placement};
 pub(crate) use volumes::Volumes;
 
 use crate::{DiskSpace, ThreadUsage};
-use coppicedb_protocol::{GroupId, GroupLoad, MonotonicTime, NodeId};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupLoad, MonotonicTime, NodeId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The reserve of a node on a volume that other programs have filled. Only a volume of under ten times this has less.
@@ -70,6 +71,11 @@ pub struct GroupObservation {
 impl Observations {
     fn get_disk(&self, node_id: NodeId) -> DiskSpace {
         self.nodes.get(&node_id).map(|node| node.disk).unwrap_or_default()
+    }
+
+    /// Returns whether every node that can receive replicas has reported, so that the shares of bytes are known.
+    fn has_all_reports(&self, map: &ClusterMap) -> bool {
+        !self.unreported_nodes.iter().filter_map(|id| map.nodes.get(id)).any(|node| node.can_receive_replicas())
     }
 }
 

@@ -2,12 +2,12 @@
 //!
 //! Repairs come first, then new groups. An optional move touches only a settled, healthy group, and lowers the first
 //! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes
-//! and degraded nodes, the spread of replica counts, and peers.
+//! and degraded nodes, the spread of replica counts over the nodes' shares of bytes, and peers.
 //!
 //! Invariant: a group waits for a down member only while all its other members are healthy.
 
-use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex};
-use super::leaders::balance_leaders;
+use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex, REPLICA_FILL};
+use super::leaders::{LeaderCandidates, Leaderships, balance_leaders};
 use super::shards::assign_shard_indexes;
 use super::successors::{Succession, spread_successors};
 use super::{Absences, Observations};
@@ -35,6 +35,7 @@ struct GroupPlan<'a> {
     /// The shard index of its new members.
     shard_index: usize,
     size_bytes: u64,
+    load: f64,
     /// Its members are its target, and all of them are up and healthy.
     is_settled: bool,
     full_voters: &'a [NodeId],
@@ -212,7 +213,7 @@ impl GroupPlan<'_> {
 
     /// Returns the part of a data group's target among which its leadership may move. While a lost replica is copied,
     /// that is the surviving members. The copy can take hours, and resumes under the next leader.
-    fn get_leader_candidates(&mut self, layout: &Layout<'_>) -> Option<&mut [NodeIndex]> {
+    fn get_leader_candidates(&mut self, layout: &Layout<'_>) -> Option<LeaderCandidates<'_>> {
         let is_survivor =
             |node: NodeIndex| layout.nodes[node].is_up && self.record.members.contains(&layout.nodes[node].id);
         let count = self.target.iter().take_while(|&&node| is_survivor(node)).count();
@@ -220,15 +221,25 @@ impl GroupPlan<'_> {
         let is_repairing = count > 1
             && self.record.members.iter().any(is_down)
             && self.target.iter().all(|&node| layout.nodes[node].is_up);
-        (self.record.id != GroupId::CONTROLLER && (self.is_settled || is_repairing)).then(|| &mut self.target[..count])
+        (self.record.id != GroupId::CONTROLLER && (self.is_settled || is_repairing))
+            .then(|| LeaderCandidates { members: &mut self.target[..count], load: self.load })
     }
 
-    /// Evens out replica counts and peers too if `min_replica_count` is given.
-    fn improve_members(&mut self, layout: &mut Layout<'_>, min_replica_count: Option<u32>) {
+    /// Evens out replica counts and peers too if `min_replica_fill` is given.
+    fn improve_members(
+        &mut self,
+        layout: &mut Layout<'_>,
+        leaderships: &mut Leaderships,
+        min_replica_fill: Option<u32>,
+    ) {
         let is_data_group = self.record.id != GroupId::CONTROLLER;
         let has_many_peers = self.target.iter().any(|&node| layout.nodes[node].get_peer_count() > MAX_PEER_COUNT);
         let mut members = self.target.clone();
-        members.sort_by_key(|&node| (Reverse(layout.nodes[node].replica_count), node == self.leader));
+        let get_fill = |layout: &Layout<'_>, node: NodeIndex| {
+            layout.nodes[node].compute_replica_fill(layout.nodes[node].replica_count.saturating_sub(1))
+        };
+        members.sort_by_key(|&node| (Reverse(get_fill(layout, node)), node == self.leader));
+        let load = self.load;
         for node in members {
             let slot = &layout.nodes[node];
             let has_conflict = layout.has_avoidable_conflict(node, &self.target);
@@ -236,15 +247,22 @@ impl GroupPlan<'_> {
             let should_leave = is_misaligned
                 || layout.should_replace_degraded_node(node, &self.target, is_data_group, self.size_bytes);
             let must_shed = slot.disk.is_nearly_full() && self.size_bytes > 0;
-            let is_uneven =
-                is_data_group && min_replica_count.is_some_and(|min| slot.replica_count >= min + 2 || has_many_peers);
+            // Half a replica is the hysteresis against changes of the weights.
+            let is_uneven = is_data_group
+                && min_replica_fill
+                    .is_some_and(|min| get_fill(layout, node) > min + REPLICA_FILL / 2 || has_many_peers);
+            let is_leader = is_data_group && node == self.target[0];
             let is_improvement = |new: &Cost, old: Option<&Cost>| {
                 old.is_some_and(|old| {
-                    let is_lighter = new.replica_count + if new.exceeds_peer_limit { 2 } else { 0 } < old.replica_count;
+                    let margin = REPLICA_FILL / 2 + if new.exceeds_peer_limit { 2 * REPLICA_FILL } else { 0 };
+                    let is_lighter = new.replica_fill + margin < old.replica_fill;
                     let has_fewer_peers =
-                        has_many_peers && new.replica_count <= old.replica_count && new.peer_excess < old.peer_excess;
+                        has_many_peers && new.replica_fill <= old.replica_fill && new.peer_excess < old.peer_excess;
+                    let is_evener = is_uneven
+                        && (is_lighter || has_fewer_peers)
+                        && (!is_leader || leaderships.can_add_load(new.node, load));
                     let is_equivalent = new.conflicts == old.conflicts && (must_shed || !new.is_degraded);
-                    let is_better = must_shed || should_leave || (is_uneven && (is_lighter || has_fewer_peers));
+                    let is_better = must_shed || should_leave || is_evener;
                     !new.lacks_space && (new.conflicts < old.conflicts || (is_equivalent && is_better))
                 })
             };
@@ -254,6 +272,11 @@ impl GroupPlan<'_> {
             {
                 if must_shed {
                     layout.nodes[node].disk.free_bytes += self.size_bytes;
+                }
+                if is_leader {
+                    // A follower would lead the group beside its own ones until the leaders are balanced again.
+                    self.target.rotate_right(1);
+                    leaderships.transfer_group(node, self.target[0], load);
                 }
                 return;
             }
@@ -265,14 +288,15 @@ impl GroupPlan<'_> {
 pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<PlacementMove> {
     let mut layout = Layout::new(map, observations);
     let replica_count = get_planned_replica_count(map);
-    let mut leader_counts = vec![0; layout.nodes.len()];
+    let mut unreported_leaders = Vec::new();
     let mut plans = Vec::new();
     for record in map.groups.values() {
         let target = layout.find_indexes(&record.target_members);
         let leader = record.members.first().and_then(|&node_id| layout.find_index(node_id));
         let (Some(observation), Some(leader), false) = (observations.groups.get(&record.id), leader, target.is_empty())
         else {
-            target.first().inspect(|&&node| leader_counts[node] += u32::from(record.id != GroupId::CONTROLLER));
+            unreported_leaders
+                .extend(target.first().filter(|_| record.id != GroupId::CONTROLLER).map(|&node| (node, 0.0)));
             continue;
         };
         let is_settled = observation.is_healthy
@@ -290,6 +314,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
             leader,
             shard_index: 0,
             size_bytes,
+            load: observation.load.get_load(),
             is_settled,
             full_voters: &observation.full_voters,
             lagging_voters: &observation.lagging_voters,
@@ -300,26 +325,30 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
     plans.iter_mut().for_each(|plan| plan.cancel_repairs(&mut layout, &observations.absences));
     plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout, replica_count));
     let data_plans = plans.iter().filter(|plan| plan.record.id != GroupId::CONTROLLER);
-    data_plans.for_each(|plan| leader_counts[plan.target[0]] += 1);
+    let leaders = data_plans.map(|plan| (plan.target[0], plan.load)).chain(unreported_leaders);
+    let write_limit = f64::from(map.settings.split_limits.write_rate);
+    let mut leaderships = Leaderships::new(layout.nodes.len(), leaders, write_limit);
 
     let missing_count = count_missing_groups(map, observations);
-    let mut moves = create_groups(&mut layout, &leader_counts, missing_count, replica_count);
+    let mut moves = create_groups(&mut layout, &leaderships.counts, missing_count, replica_count);
     if moves.is_empty() {
-        improve_groups(&mut plans, &mut layout, &mut leader_counts, None);
+        improve_groups(&mut plans, &mut layout, &mut leaderships, None);
         // Counts are transient while many replicas move, and evening them out would only copy more.
         let copy_count: u32 = layout.nodes.iter().map(|node| node.incoming_count).sum();
-        if copy_count as usize <= plans.len() / 50 {
-            let min_replica_count = layout.nodes.iter().filter(|node| node.is_up).map(|node| node.replica_count).min();
-            improve_groups(&mut plans, &mut layout, &mut leader_counts, min_replica_count);
+        if copy_count as usize <= plans.len() / 50 && observations.has_all_reports(map) {
+            let up_nodes = layout.nodes.iter().filter(|node| node.is_up);
+            let min_replica_fill = up_nodes.map(|node| node.compute_replica_fill(node.replica_count)).min();
+            improve_groups(&mut plans, &mut layout, &mut leaderships, min_replica_fill);
         }
         let mut candidates: Vec<_> = plans.iter_mut().filter_map(|plan| plan.get_leader_candidates(&layout)).collect();
-        balance_leaders(&mut candidates, &mut leader_counts);
+        balance_leaders(&mut candidates, &mut leaderships);
         let data_plans = plans.iter_mut().filter(|plan| plan.record.id != GroupId::CONTROLLER);
-        let successions = data_plans.map(|plan| {
-            let load = observations.groups[&plan.record.id].load.get_load();
-            Succession { target: &mut plan.target, load, is_settled: plan.is_settled }
+        let successions = data_plans.map(|plan| Succession {
+            target: &mut plan.target,
+            load: plan.load,
+            is_settled: plan.is_settled,
         });
-        spread_successors(successions.collect(), layout.nodes.len(), map.settings.split_limits.write_rate.into());
+        spread_successors(successions.collect(), layout.nodes.len(), write_limit);
     }
 
     for plan in plans {
@@ -348,16 +377,11 @@ fn choose_shard_indexes(plans: &mut [GroupPlan<'_>], map: &ClusterMap, layout: &
 fn improve_groups(
     plans: &mut [GroupPlan<'_>],
     layout: &mut Layout<'_>,
-    leader_counts: &mut [u32],
-    min_replica_count: Option<u32>,
+    leaderships: &mut Leaderships,
+    min_replica_fill: Option<u32>,
 ) {
     for plan in plans.iter_mut().filter(|plan| plan.is_settled) {
-        let previous_leader = plan.target[0];
-        plan.improve_members(layout, min_replica_count);
-        if plan.record.id != GroupId::CONTROLLER {
-            leader_counts[previous_leader] -= 1;
-            leader_counts[plan.target[0]] += 1;
-        }
+        plan.improve_members(layout, leaderships, min_replica_fill);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Runs the planner against seeded models of 3 to 1,000 nodes. `--nocapture` prints the figures.
 
+mod bytes;
 mod failure_domains;
 mod full_disks;
 mod model;

@@ -121,39 +121,41 @@ impl Model {
         self.map.groups.values().skip(1)
     }
 
-    /// Plans and executes until there is no move, and returns the number of rounds. Each round finishes about half of
-    /// the replica moves in progress.
+    /// Plans and executes until there is no move, and returns the number of rounds.
     pub fn converge_placement(&mut self) -> usize {
-        for round in 0..500 {
-            let moves = plan_placement(&self.map, &self.observations);
-            let is_alive = |map: &ClusterMap, id: &NodeId| map.nodes[id].state != NodeState::Down;
-            let is_reached = |group: &GroupRecord| group.members == group.target_members;
-            if moves.is_empty() && self.map.groups.values().all(is_reached) {
-                return round;
-            }
-            for placement_move in moves {
-                match placement_move {
-                    PlacementMove::CreateGroup { target_members } => self.add_group(target_members),
-                    PlacementMove::SetTarget { group_id, target_members } => {
-                        self.map.groups.get_mut(&group_id).unwrap().target_members = target_members;
-                    }
-                }
-            }
-            let mut copy_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
-            for mut group in self.map.groups.clone().into_values() {
-                let added = group.target_members.iter().filter(|id| !group.members.contains(id));
-                added.clone().for_each(|&id| *copy_counts.entry(id).or_default() += 1);
-                if self.rng.bool() {
-                    self.copied_replica_count += added.count();
-                    group.members.clone_from(&group.target_members);
-                }
-                let is_healthy = group.members.iter().all(|id| is_alive(&self.map, id));
-                self.observations.groups.get_mut(&group.id).unwrap().is_healthy = is_healthy;
-                self.map.groups.insert(group.id, group);
-            }
-            self.max_parallel_copy_count = copy_counts.into_values().fold(self.max_parallel_copy_count, usize::max);
+        (0..500).find(|_| !self.run_placement_round()).expect("placement converges")
+    }
+
+    /// Plans once, and finishes about half of the replica moves in progress. Returns false if there is no move.
+    pub fn run_placement_round(&mut self) -> bool {
+        let moves = plan_placement(&self.map, &self.observations);
+        let is_alive = |map: &ClusterMap, id: &NodeId| map.nodes[id].state != NodeState::Down;
+        let is_reached = |group: &GroupRecord| group.members == group.target_members;
+        if moves.is_empty() && self.map.groups.values().all(is_reached) {
+            return false;
         }
-        panic!("placement did not converge");
+        for placement_move in moves {
+            match placement_move {
+                PlacementMove::CreateGroup { target_members } => self.add_group(target_members),
+                PlacementMove::SetTarget { group_id, target_members } => {
+                    self.map.groups.get_mut(&group_id).unwrap().target_members = target_members;
+                }
+            }
+        }
+        let mut copy_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for mut group in self.map.groups.clone().into_values() {
+            let added = group.target_members.iter().filter(|id| !group.members.contains(id));
+            added.clone().for_each(|&id| *copy_counts.entry(id).or_default() += 1);
+            if self.rng.bool() {
+                self.copied_replica_count += added.count();
+                group.members.clone_from(&group.target_members);
+            }
+            let is_healthy = group.members.iter().all(|id| is_alive(&self.map, id));
+            self.observations.groups.get_mut(&group.id).unwrap().is_healthy = is_healthy;
+            self.map.groups.insert(group.id, group);
+        }
+        self.max_parallel_copy_count = copy_counts.into_values().fold(self.max_parallel_copy_count, usize::max);
+        true
     }
 
     /// Returns the lowest and highest value of a count over the nodes that are up.

@@ -50,9 +50,25 @@ fn test_compacted_replicas_count_with_the_space_that_they_take_under_writes() {
     let (mut model, zone_ids) = create_model(6);
     let resident_gib = model.list_data_groups().filter(|group| group.members.contains(&zone_ids[0])).count() as u64;
     let capacity_gib = (2 * (resident_gib + 1) * 100).div_ceil(85);
+    for node_id in Vec::from_iter(model.map.nodes.keys().copied()) {
+        set_disk(&mut model, node_id, capacity_gib, capacity_gib - 2 * resident_gib);
+    }
     set_disk(&mut model, zone_ids[0], capacity_gib, capacity_gib - resident_gib);
     model.set_state(zone_ids[1], NodeState::Down, true);
     assert_eq!(start_copies(&mut model).len(), 1);
+}
+
+#[test]
+fn test_replicas_count_with_the_measured_space_of_the_cluster() {
+    // Each node has 12 replicas of 1 GiB, which are half of its volume.
+    for (used_gib, is_admitted) in [(14, true), (17, false)] {
+        let (mut model, zone_ids) = create_model(6);
+        for node_id in Vec::from_iter(model.map.nodes.keys().copied()) {
+            set_disk(&mut model, node_id, 23, 23 - used_gib);
+        }
+        model.set_state(zone_ids[1], NodeState::Down, true);
+        assert_eq!(!start_copies(&mut model).is_empty(), is_admitted, "used_gib={used_gib}");
+    }
 }
 
 #[test]

@@ -26,12 +26,15 @@ const CONFIRMATION_SECONDS: f64 = 10.0;
 const SETTLING_TIME: Duration = Duration::from_millis(1_200);
 /// A long migration delays the next move of a node by at most this much.
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(4);
+/// Sizes change slowly, so they are compared less often than loads.
+const BYTE_PLANNING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Chooses migrations. It remembers only each node's weight and last load, how long it has been hot and when it was
 /// last in a move.
 #[derive(Debug, Default)]
 pub struct LoadBalancer {
     planned_at: MonotonicTime,
+    next_byte_plan_at: MonotonicTime,
     weights: CapacityWeights,
     noise: NoiseMeter,
     hot_periods: FxHashMap<NodeId, HotPeriod>,
@@ -125,7 +128,10 @@ impl LoadBalancer {
             }
             self.hot_periods.insert(id, period);
         }
-        round.balance_bytes(map, observations);
+        if now >= self.next_byte_plan_at {
+            self.next_byte_plan_at = now + BYTE_PLANNING_INTERVAL;
+            round.balance_bytes(map, observations);
+        }
 
         for &(node, max_settling_time) in &round.moved_nodes {
             self.settling.insert(round.nodes[node].id, (now + max_settling_time, now + SETTLING_TIME));

@@ -68,7 +68,13 @@ pub(super) struct Round<'a> {
 /// Returns the node that leads the group or is about to. Leaves must not move for an imbalance that a transfer ends.
 fn find_planned_leader<'a>(map: &ClusterMap, record: &'a GroupRecord) -> Option<&'a NodeId> {
     let is_fit = |node_id| map.nodes.get(node_id).is_some_and(NodeRecord::is_fit_to_lead);
-    let mut candidates = record.target_members.iter();
+    // A leader that is being replaced by the preferred one leads until that has its replica.
+    let is_awaiting_replacement = |node_id| {
+        !record.target_members.contains(node_id)
+            && record.target_members.first().is_some_and(|preferred| !record.members.contains(preferred))
+    };
+    let leaving_leader = record.members.first().filter(|&node_id| is_fit(node_id) && is_awaiting_replacement(node_id));
+    let mut candidates = leaving_leader.into_iter().chain(&record.target_members);
     candidates.find(|node_id| record.members.contains(node_id) && is_fit(node_id)).or(record.members.first())
 }
 
