@@ -4,8 +4,9 @@
 //! that is hot by itself gets a leaf of one key, unless its traffic is one short burst, as in a bulk fill. Ascending or
 //! descending keys are cut once, at the hot end.
 
+use super::sequence::find_sequential_end;
 use super::split::{ChildPlan, get_hash_boundary};
-use super::traffic::{Meter, Sample};
+use super::traffic::Meter;
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Key, KeyRange, TableId, get_hash_prefix};
 use coppicedb_protocol::{MonotonicTime, SplitLimits};
@@ -16,24 +17,6 @@ const TARGET_SHARE: f64 = 0.6;
 const MAX_CHILD_COUNT: usize = 32;
 /// The middle half of a key's samples spans this fraction of a window, or its traffic is a burst.
 const MIN_SPREAD_DIVISOR: u32 = 5;
-/// Fewer samples do not show a trend.
-const MIN_SEQUENCE_SAMPLE_COUNT: usize = 12;
-
-/// Returns the latest key if the keys of the window's last third lie beyond nearly all keys of its first third.
-fn find_sequential_end(samples: &[Sample]) -> Option<&Key> {
-    if samples.len() < MIN_SEQUENCE_SAMPLE_COUNT {
-        return None;
-    }
-    let mut by_time: Vec<&Sample> = samples.iter().collect();
-    by_time.sort_by_key(|sample| sample.ordinal);
-    let third = by_time.len() / 3;
-    let [early, late] = [&by_time[..third], &by_time[by_time.len() - third..]].map(|part| {
-        let mut keys: Vec<&Key> = part.iter().map(|sample| &sample.key).collect();
-        keys.sort();
-        (keys[third / 10], keys[third - 1 - third / 10])
-    });
-    if early.1 < late.0 { Some(late.1) } else { (late.1 < early.0).then_some(late.0) }
-}
 
 fn plan_cuts(shape: &LeafShape, meter: &Meter, limit: u32, window: Duration) -> ChildPlan {
     let mut plan = ChildPlan::new(shape);

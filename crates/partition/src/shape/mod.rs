@@ -6,6 +6,7 @@
 mod heat;
 mod ledger;
 mod merge;
+mod sequence;
 mod size;
 mod split;
 mod split_key_scan;

@@ -1,5 +1,5 @@
 use crate::harness::*;
-use coppicedb_model::{Key, KeyRange, get_hash_prefix};
+use coppicedb_model::{Key, KeyRange, build_key, get_hash_prefix};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::*;
 use std::time::Duration;
@@ -122,6 +122,43 @@ fn test_sequential_keys_are_cut_once() {
             create_key("log", sort_key)
         });
         assert_eq!(cluster.counters.split_count, 2, "step={step}");
+    }
+}
+
+/// Appends 2,000 items/s for 20 s. `format_sort_key` gets one of four writers and its clock in milliseconds. Each clock
+/// is 300 ms ahead of the previous one, and they pass a full hour. Returns the leaves.
+fn append_timestamps(format_sort_key: impl Fn(u64, u64) -> Vec<u8>) -> Vec<PartitionView> {
+    let mut cluster = Cluster::new();
+    let mut index = 0;
+    run_writes(&mut cluster, 2_000, 20, || {
+        index += 1;
+        build_key(TABLE, b"log", &format_sort_key(index % 4, 1_799_999_990_000 + index / 2 + index % 4 * 300))
+    });
+    list_all_leaves(&mut cluster)
+}
+
+#[test]
+fn test_timestamps_of_writers_with_different_clocks_are_cut_once() {
+    let format_time = |ms: u64| {
+        format!("{:02}:{:02}:{:02}.{:03}Z", ms / 3_600_000 % 24, ms / 60_000 % 60, ms / 1_000 % 60, ms % 1_000)
+    };
+    let leaf_counts = [
+        append_timestamps(|writer, ms| format!("{ms}#{writer}").into()).len(),
+        append_timestamps(|writer, ms| format!("{}#{writer}", format_time(ms)).into()).len(),
+        append_timestamps(|writer, ms| (4 * ms + writer).to_be_bytes().into()).len(),
+        append_timestamps(|writer, ms| (!(4 * ms + writer)).to_be_bytes().into()).len(),
+    ];
+    assert_eq!(leaf_counts, [4; 4]);
+}
+
+#[test]
+fn test_timestamps_with_a_prefix_for_each_writer_are_spread() {
+    for leaves in [
+        append_timestamps(|writer, ms| format!("{writer}#{ms}").into()),
+        append_timestamps(|writer, ms| (writer << 56 | ms).to_be_bytes().into()),
+    ] {
+        let max_rate = leaves.iter().map(|leaf| leaf.write_rate).fold(0.0, f64::max);
+        assert!(max_rate <= 520.0 && leaves.len() <= 16, "max_rate={max_rate}, leaf_count={}", leaves.len());
     }
 }
 
