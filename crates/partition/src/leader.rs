@@ -49,6 +49,7 @@ impl PartitionLeader {
     pub fn get_load(&self, now: MonotonicTime) -> GroupLoad {
         GroupLoad {
             in_doubt_transaction_count: find_in_doubt_attempts(&self.group.intents, now).len() as u32,
+            spread_version: self.reshaper.get_spread_version(),
             drop_version: self.table_dropper.get_finished_version(),
             feed_backlogs: self.list_feed_backlogs(),
             ..measure_leaves(&self.group.tree, &self.group.migrations)

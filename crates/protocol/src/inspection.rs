@@ -74,6 +74,8 @@ pub struct GroupLoad {
     pub in_doubt_transaction_count: u32,
     /// The highest [`crate::ClusterMap::drop_version`] that the group has committed.
     pub drop_version: u64,
+    /// The latest version of the map at which the group had no part of a spreading table to give away.
+    pub spread_version: u64,
     /// The queues that have records.
     pub feed_backlogs: Vec<FeedBacklog>,
 }

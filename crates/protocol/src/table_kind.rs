@@ -98,6 +98,11 @@ impl<'a> StoredTableName<'a> {
 }
 
 impl TableRecord {
+    /// Returns whether the groups are moving leaves for the table's warm throughput.
+    pub fn is_spreading(&self) -> bool {
+        !self.is_deleting && self.settings.warm_throughput.is_some_and(|throughput| throughput.is_spreading)
+    }
+
     /// Returns what the table holds.
     pub fn get_kind(&self) -> TableKind {
         match self.get_final_name() {

@@ -23,6 +23,25 @@ pub struct TableSettings {
     pub split_limits: Option<SplitLimits>,
     /// The secondary indexes, in the order of their creation.
     pub indexes: Vec<IndexRecord>,
+    /// The traffic for which the table is spread in advance.
+    pub warm_throughput: Option<WarmThroughput>,
+}
+
+/// Item reads and writes per second that a table is prepared for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct WarmThroughput {
+    pub read_rate: u64,
+    pub write_rate: u64,
+    /// The groups are still moving leaves for these rates.
+    pub is_spreading: bool,
+}
+
+impl Default for WarmThroughput {
+    /// Returns what DynamoDB reports for a new on-demand table.
+    fn default() -> Self {
+        Self { read_rate: 12_000, write_rate: 4_000, is_spreading: false }
+    }
 }
 
 /// The binary encoding of [`TableSettings`]. Up to version 8 it began with `is_deletion_protected`, whose two values are
@@ -111,6 +130,14 @@ impl TableSettings {
                 indexes.for_each(|index| index.feed_id = IndexRecord::NO_FEED);
             }
             TableChange::SetSplitLimits(limits) => self.split_limits = limits,
+            TableChange::SetWarmThroughput { read_rate, write_rate } => {
+                let current = self.warm_throughput.unwrap_or_default();
+                self.warm_throughput = Some(WarmThroughput {
+                    read_rate: read_rate.unwrap_or(current.read_rate),
+                    write_rate: write_rate.unwrap_or(current.write_rate),
+                    is_spreading: true,
+                });
+            }
             TableChange::RequireProvisionedMode if self.provisioned_throughput.is_some() => {}
             TableChange::RequireProvisionedMode => {
                 return Err("ProvisionedThroughput for a PAY_PER_REQUEST table needs BillingMode=PROVISIONED".into());
@@ -138,6 +165,9 @@ pub enum TableChange {
     SetSplitLimits(Option<SplitLimits>),
     /// Fails the whole update unless `provisioned_throughput` is set.
     RequireProvisionedMode,
+    /// Sets the given rates of `warm_throughput`, and spreads the table again.
+    #[allow(missing_docs)]
+    SetWarmThroughput { read_rate: Option<u64>, write_rate: Option<u64> },
     /// Adds an index, which is then backfilled.
     CreateIndex(IndexRecord),
     /// Removes the global index with this name.

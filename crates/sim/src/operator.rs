@@ -8,7 +8,7 @@ use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHeal
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, LEDGER_TABLE_NAME, NodeId,
-    NodeState, PartitionKind, TableSettings, UNKNOWN_TRY_NUMBER,
+    NodeState, PartitionKind, TableChange, TableRecord, TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 
@@ -84,6 +84,19 @@ impl Simulation {
                 response => bail!("the creation of a table got response={response:?}"),
             }
         }
+    }
+
+    /// Creates a table with a warm throughput of `write_rate`, and waits until it is spread.
+    pub async fn create_warm_table(&self, name: &str, write_rate: u64) -> Result<TableId> {
+        let table_id = self.create_table(name).await?;
+        let changes = vec![TableChange::SetWarmThroughput { read_rate: Some(1), write_rate: Some(write_rate) }];
+        self.execute_catalog_call(CatalogRequest::Update { name: name.into(), changes, call: self.create_call() })
+            .await?;
+        let is_spread = |table: &TableRecord| table.settings.warm_throughput.is_some() && !table.is_spreading();
+        while !self.get_map().is_some_and(|map| map.tables.get(&table_id).is_some_and(|table| is_spread(table))) {
+            self.sleep_for(POLL_INTERVAL).await;
+        }
+        Ok(table_id)
     }
 
     /// Returns the cluster map of a random node, unless its process is down.

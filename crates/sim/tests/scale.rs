@@ -62,6 +62,19 @@ fn test_viral_key_and_new_table_spread_within_ten_seconds() {
     }
 }
 
+#[test]
+fn test_warm_table_takes_its_full_rate_from_the_first_second() {
+    let arguments = "scale --nodes 60 --leaves-per-node 1 --write-rate 1 --split-write-rate 500 --slow-machine-percent 0 \
+        --slow-connection-percent 0 --start-seconds 2 --load-seconds 2 --surges warm-table --surge-write-rate 250 \
+        --surge-item-bytes 200 --surge-seconds 2 \
+        --skip inspection,controller-down,partial-partition,machine-loss,overload,zone-loss,cold-start";
+    let report = run_scale(ScaleOptions::parse_from(arguments.split(' ')), |line| println!("{line}"));
+    assert_eq!(report.failure, None);
+    for name in ["milliseconds until a surge was spread", "failed during a surge"] {
+        assert_eq!(report.counters.get(name).copied().unwrap_or(0), 0, "name={name}");
+    }
+}
+
 /// Each gateway uses each group only once in 24 s, so it must learn of the outage without trying the group.
 #[test]
 fn test_p99_returns_three_seconds_after_a_zone_goes_silent() {

@@ -25,7 +25,7 @@ pub(super) fn create_unsupported_error(parameter: &str) -> ApiError {
         "StreamSpecification" => "Streams",
         "SSESpecification" => "encryption at rest; encrypt the data volume",
         "ReplicaUpdates" | "MultiRegionConsistency" => "global tables",
-        "OnDemandThroughput" | "WarmThroughput" => "throughput limits",
+        "OnDemandThroughput" => "throughput limits",
         _ => "this parameter of this operation",
     };
     ApiError::from_invalid_input(format!("{parameter}: CoppiceDB does not support {feature}"))

@@ -42,6 +42,7 @@ impl<B: Backend> Call<'_, B> {
             |attribute| json!({ "AttributeName": attribute.name, "AttributeType": attribute.key_type.get_type_name() }),
         );
         let billing_mode = if settings.provisioned_throughput.is_some() { "PROVISIONED" } else { "PAY_PER_REQUEST" };
+        let warm_throughput = settings.warm_throughput.unwrap_or_default();
         let mut description = json!({
             "TableName": name,
             "TableArn": format_table_arn(get_signing_region(self.request).unwrap_or("us-east-1"), name),
@@ -57,7 +58,9 @@ impl<B: Backend> Call<'_, B> {
             "ProvisionedThroughput": describe_throughput(settings.provisioned_throughput),
             // Terraform's provider waits for this member.
             "WarmThroughput": {
-                "ReadUnitsPerSecond": 12_000, "WriteUnitsPerSecond": 4_000, "Status": "ACTIVE",
+                "ReadUnitsPerSecond": warm_throughput.read_rate,
+                "WriteUnitsPerSecond": warm_throughput.write_rate,
+                "Status": if record.is_spreading() { "UPDATING" } else { "ACTIVE" },
             },
         });
         for (member, is_local) in [("GlobalSecondaryIndexes", false), ("LocalSecondaryIndexes", true)] {

@@ -29,6 +29,7 @@ struct TableInput {
     key_schema: Option<BoundedList<KeySchemaElement, 2>>,
     billing_mode: Option<BillingMode>,
     provisioned_throughput: Option<ProvisionedThroughput>,
+    warm_throughput: Option<WarmThroughput>,
     deletion_protection_enabled: Option<bool>,
     tags: Option<TagList>,
     global_secondary_indexes: Option<BoundedList<IndexInput, MAX_GLOBAL_INDEX_COUNT>>,
@@ -100,6 +101,28 @@ impl ProvisionedThroughput {
         let read_units = require_range("ReadCapacityUnits", self.read_capacity_units, 1..=i64::MAX)?;
         let write_units = require_range("WriteCapacityUnits", self.write_capacity_units, 1..=i64::MAX)?;
         Ok((read_units as u64, write_units as u64))
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct WarmThroughput {
+    read_units_per_second: Option<i64>,
+    write_units_per_second: Option<i64>,
+}
+
+impl WarmThroughput {
+    /// A unit counts as one item of any size.
+    fn to_change(self) -> ApiResult<TableChange> {
+        let get_rate = |name, units: Option<i64>| {
+            units.map(|units| require_range(name, units, 1..=i64::MAX).map(|units| units as u64)).transpose()
+        };
+        let read_rate = get_rate("ReadUnitsPerSecond", self.read_units_per_second)?;
+        let write_rate = get_rate("WriteUnitsPerSecond", self.write_units_per_second)?;
+        if read_rate.or(write_rate).is_none() {
+            return Err(ApiError::from_invalid_input("WarmThroughput needs ReadUnitsPerSecond or WriteUnitsPerSecond"));
+        }
+        Ok(TableChange::SetWarmThroughput { read_rate, write_rate })
     }
 }
 
@@ -227,13 +250,16 @@ impl<B: Backend> Call<'_, B> {
         let definitions = definitions.into_elements("AttributeDefinitions", 1)?;
         let (key_schema, indexes) = (build_key_schema(&elements, &definitions)?, input.take_indexes(&definitions)?);
         check_definition_count(&definitions, &key_schema, &indexes)?;
-        let settings = TableSettings {
+        let mut settings = TableSettings {
             indexes,
             provisioned_throughput: input.get_throughput()?,
             is_deletion_protected: input.deletion_protection_enabled == Some(true),
             tags: input.tags.map(collect_tags).transpose()?.unwrap_or_default(),
             ..TableSettings::default()
         };
+        if let Some(throughput) = input.warm_throughput {
+            settings.apply_change(throughput.to_change()?).map_err(ApiError::from_invalid_input)?;
+        }
         let request = CatalogRequest::Create {
             name: name.into(),
             key_schema,
@@ -260,11 +286,12 @@ impl<B: Backend> Call<'_, B> {
         if input.billing_mode.is_some() || input.provisioned_throughput.is_some() {
             changes.push(TableChange::SetProvisionedThroughput(input.get_throughput()?));
         }
+        changes.extend(input.warm_throughput.map(WarmThroughput::to_change).transpose()?);
         let definitions = collect_elements("AttributeDefinitions", input.attribute_definitions)?;
         let updates = collect_elements("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates)?;
         changes.extend(build_index_changes(updates, &definitions)?);
         if changes.is_empty() {
-            let message = "UpdateTable needs GlobalSecondaryIndexUpdates, BillingMode, ProvisionedThroughput or DeletionProtectionEnabled";
+            let message = "UpdateTable needs GlobalSecondaryIndexUpdates, BillingMode, ProvisionedThroughput, WarmThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
         let call = self.compute_identity();

@@ -27,6 +27,7 @@ const READ_CONCURRENCY: usize = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs)]
+#[allow(clippy::large_enum_variant, reason = "steps are sent one at a time")]
 pub enum SalvageStep {
     /// Creates a hidden table for about `size_bytes` of items. Indexes count from 0.
     CreateTable { index: u64, table: NewTable, size_bytes: u64 },

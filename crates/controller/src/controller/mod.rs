@@ -13,6 +13,7 @@ mod registration;
 mod repair_timeouts;
 mod state;
 mod table_changes;
+mod warm_tables;
 
 use crate::admin::blocked_moves::explain_blocked_drain;
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
@@ -103,6 +104,7 @@ impl Controller {
         self.last_round_at = now;
         self.create_ledger_if_due();
         self.finish_deletions(now);
+        self.finish_spreading();
         self.expire_deleted_names(now);
         self.delete_obsolete_stops();
         if self.record_expiry.expire_records(context.store, now) {

@@ -70,6 +70,11 @@ impl MigrationSource<'_> {
         self.migrate_runs(context, destination, size_bytes as f64, |leaf| leaf.get_size_bytes() as f64, get_score)
     }
 
+    pub(crate) fn is_at_migrating_byte_limit(&self) -> bool {
+        let migrating = self.migrations.list_ranges().flat_map(|range| self.tree.leaves.iter_overlapping(range));
+        migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum::<u64>() >= MAX_MIGRATING_BYTES
+    }
+
     fn can_migrate(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
         leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
             && !self.migrations.overlaps(&leaf.record.shape.range)
@@ -107,9 +112,7 @@ impl MigrationSource<'_> {
     ) -> Result<String, String> {
         let mut remaining = amount;
         for later_run_count in (0..MAX_RUN_COUNT).rev() {
-            let migrating = self.migrations.list_ranges().flat_map(|range| self.tree.leaves.iter_overlapping(range));
-            let migrating_bytes: u64 = migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum();
-            if remaining <= TOLERANCE * amount || migrating_bytes >= MAX_MIGRATING_BYTES {
+            if remaining <= TOLERANCE * amount || self.is_at_migrating_byte_limit() {
                 break;
             }
             let is_movable = |leaf: &Leaf, remaining: f64| {

@@ -13,7 +13,7 @@ use coppicedb_protocol::{MonotonicTime, SplitLimits};
 use std::time::Duration;
 
 /// A child starts at about this share of the limit.
-const TARGET_SHARE: f64 = 0.6;
+pub(super) const TARGET_SHARE: f64 = 0.6;
 const MAX_CHILD_COUNT: usize = 32;
 /// The middle half of a key's samples spans this fraction of a window, or its traffic is a burst.
 const MIN_SPREAD_DIVISOR: u32 = 5;

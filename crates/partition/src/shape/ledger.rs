@@ -3,6 +3,7 @@
 //! Every transaction writes the ledger. In a large cluster, the first transactions would overload its one leaf faster
 //! than splits by heat could relieve it.
 
+use super::hash_ranges::{HASH_COUNT, count_hashes};
 use crate::group::Group;
 use crate::migration::MigrationSource;
 use coppicedb_model::{KeyPosition, KeyRange, TableId};
@@ -12,13 +13,6 @@ use coppicedb_protocol::{GroupId, LeaderContext};
 /// destination soon has room, and the balancer stays free to move leaves by their load.
 const MAX_SHARE_FACTOR: u128 = 6;
 
-/// Returns the number of hashes in `range`, which lies within the ledger.
-fn count_hashes(range: &KeyRange) -> u128 {
-    let end = KeyPosition::from_key(&range.end);
-    let end_hash = if end.table_id == TableId::LEDGER { u128::from(end.hash) } else { 1 << 64 };
-    end_hash - u128::from(KeyPosition::from_key(&range.start).hash)
-}
-
 /// Migrates up to half of this group's share of the ledger to another group, if that share is too large.
 pub(super) fn spread_ledger(context: &mut LeaderContext<'_>, group: &mut Group) {
     group.tree.create_root(context, TableId::LEDGER);
@@ -27,7 +21,7 @@ pub(super) fn spread_ledger(context: &mut LeaderContext<'_>, group: &mut Group) 
     let Some(mut range) = iterate_ranges().max_by_key(|range| count_hashes(range)).cloned() else { return };
     let hash_count: u128 = iterate_ranges().map(count_hashes).sum();
     let mut group_ids: Vec<GroupId> = context.map.iterate_active_data_groups().map(|group| group.id).collect();
-    if hash_count * group_ids.len() as u128 <= MAX_SHARE_FACTOR << 64
+    if hash_count * group_ids.len() as u128 <= MAX_SHARE_FACTOR * HASH_COUNT
         || group.migrations.overlaps(&ledger_range)
         || context.store.is_batch_full()
     {

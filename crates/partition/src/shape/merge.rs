@@ -5,6 +5,7 @@
 //! The thresholds are far below those of a split, and a leaf must stay under them for a while, so nothing oscillates.
 
 use super::Traffic;
+use super::warm_tables::count_warm_leaves;
 use crate::group::Group;
 use crate::migration::MigrationSource;
 use crate::tree::{Leaf, LeafShape};
@@ -134,11 +135,14 @@ pub(super) fn merge_departures(context: &mut LeaderContext<'_>, group: &mut Grou
 }
 
 /// Migrates a small, idle leaf to the group of the keys before it, where it can merge. Leaves only move left, so
-/// two neighbours never swap groups. The ledger stays spread, ready for the next peak.
+/// two neighbours never swap groups. The ledger and the hash leaves of a table with a warm throughput stay spread, ready
+/// for the next peak.
 fn move_to_left_neighbour(context: &mut LeaderContext<'_>, group: &mut Group, shape: LeafShape) {
     let table_id = TableId::from_key(&shape.range.start);
     let max_bytes = context.map.get_split_limits(table_id).size_bytes as f64 * MERGED_SHARE / 2.0;
+    let is_warm = context.map.tables.get(&table_id).is_some_and(|table| count_warm_leaves(context.map, table) > 1);
     if table_id == TableId::LEDGER
+        || (is_warm && !shape.is_range_leaf)
         || shape.usage.get_size_bytes() as f64 > max_bytes
         || shape.range.start == table_id.get_range().start
         || group.tree.leaves.get_before(&shape.range.start).is_some()

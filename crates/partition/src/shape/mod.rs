@@ -3,6 +3,7 @@
 //! A split or a merge is one log entry that changes leaf records only. No item moves and no request waits, because
 //! items, intents and retry records are addressed by key.
 
+mod hash_ranges;
 mod heat;
 mod ledger;
 mod merge;
@@ -11,6 +12,7 @@ mod size;
 mod split;
 mod split_key_scan;
 mod traffic;
+mod warm_tables;
 
 pub(crate) use size::SizeSplitter;
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
@@ -19,6 +21,7 @@ use crate::group::Group;
 use crate::timer::PeriodicTimer;
 use coppicedb_protocol::{LeaderContext, MonotonicTime};
 use std::time::Duration;
+use warm_tables::WarmTableSpreader;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -28,6 +31,7 @@ const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Reshaper {
     heat_timer: PeriodicTimer,
     merge_timer: PeriodicTimer,
+    spreader: WarmTableSpreader,
 }
 
 impl Reshaper {
@@ -35,11 +39,17 @@ impl Reshaper {
         self.heat_timer.get_due_time()
     }
 
+    /// Returns [`coppicedb_protocol::GroupLoad::spread_version`].
+    pub(crate) fn get_spread_version(&self) -> u64 {
+        self.spreader.finished_version
+    }
+
     pub(crate) fn reshape_tree(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
         if self.heat_timer.restart_if_due(context.now, group.config.traffic_window) {
             group.size_splitter.schedule_step(context.now);
             group.tree.split_hot_leaves(context, group.config.traffic_window);
             ledger::spread_ledger(context, group);
+            self.spreader.spread_tables(context, group);
         }
         if self.merge_timer.restart_if_due(context.now, SAVE_INTERVAL.min(group.config.merge_delay)) {
             group.tree.save_changed_usage(context.store);

@@ -223,3 +223,53 @@ fn test_leaf_with_a_small_item_before_a_large_one_splits_and_so_do_the_others() 
         assert!(leaf.size_bytes <= 16_000 || leaf.item_count == 1, "leaf={leaf:?}");
     }
 }
+
+fn set_warm_write_rate(cluster: &mut Cluster, write_rate: u64, is_spreading: bool) {
+    let table = std::sync::Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap());
+    table.settings.warm_throughput = Some(WarmThroughput { read_rate: 1, write_rate, is_spreading });
+    cluster.map.version += 1;
+}
+
+fn get_spread_version(cluster: &mut Cluster, group_id: GroupId) -> u64 {
+    cluster.call_leader(group_id, |leader, context| leader.get_load(context.now).spread_version)
+}
+
+#[test]
+fn test_warm_table_spreads_across_a_failover_and_merges_only_after_its_throughput_is_lowered() {
+    let mut cluster = Cluster::new();
+    let keys = Vec::from_iter((0..200).map(|index| create_key(&index.to_string(), 0)));
+    keys.iter().for_each(|key| cluster.write_item(create_put(key, 0)));
+    set_warm_write_rate(&mut cluster, 100_000, true);
+    cluster.advance_time(Duration::from_secs(2));
+    assert!(get_spread_version(&mut cluster, ROOT) < cluster.map.version, "no step of the migration was delivered");
+    cluster.calls.clear();
+    cluster.fail_over(ROOT);
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!([ROOT, OTHER].map(|group_id| get_spread_version(&mut cluster, group_id)), [cluster.map.version; 2]);
+
+    set_warm_write_rate(&mut cluster, 100_000, false);
+    cluster.run_for(Duration::from_secs(200));
+    let root_key_count = keys.iter().filter(|key| cluster.find_owner(key) == ROOT).count();
+    assert!((80..120).contains(&root_key_count), "root_key_count={root_key_count}");
+    assert!(keys.iter().all(|key| cluster.read_item(key).is_some()));
+
+    set_warm_write_rate(&mut cluster, 1, true);
+    cluster.run_for(Duration::from_secs(200));
+    assert_eq!(list_all_leaves(&mut cluster).len(), 1);
+}
+
+#[test]
+fn test_table_that_is_already_spread_does_not_move_for_its_warm_throughput() {
+    let mut cluster = Cluster::new();
+    let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
+    cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+    cluster.run_for(Duration::from_secs(1));
+    // Each group then has the half that is assigned to the other one.
+    let partition_id = list_all_leaves(&mut cluster)[0].id;
+    cluster.send_command(ROOT, GroupCommand::Migrate { partition_id, destination: OTHER });
+    cluster.run_for(Duration::from_secs(1));
+    set_warm_write_rate(&mut cluster, 100_000, true);
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.counters.migration_count, 1);
+    assert_eq!([ROOT, OTHER].map(|group_id| get_spread_version(&mut cluster, group_id)), [cluster.map.version; 2]);
+}

@@ -23,6 +23,8 @@ pub enum Surge {
     ViralKey,
     /// The writes go to an empty table, at their full rate from the start.
     NewTable,
+    /// The same, once a warm throughput of that rate has spread the table.
+    WarmTable,
 }
 
 impl Scenario {
@@ -31,6 +33,11 @@ impl Scenario {
         let table_id = match surge {
             Surge::ViralKey => traffic.get_default_table_id(),
             Surge::NewTable => simulation.create_table("new-table").await?,
+            Surge::WarmTable => {
+                monitor.begin_phase("warm throughput");
+                let write_rate = u64::from(options.nodes) * u64::from(options.surge_write_rate);
+                simulation.create_warm_table("warm-table", write_rate).await?
+            }
         };
         monitor.begin_phase(&format!("{surge:?}"));
         let started_at = simulation.get_time();
@@ -38,7 +45,7 @@ impl Scenario {
         let full_rate = f64::from(options.nodes) * f64::from(options.surge_write_rate);
         let get_rate = move |traffic: &Traffic| match surge {
             Surge::ViralKey => full_rate * (traffic.get_time() - started_at).div_duration_f64(RAMP_DURATION).min(1.0),
-            Surge::NewTable => full_rate,
+            Surge::NewTable | Surge::WarmTable => full_rate,
         };
         let padding_bytes = options.surge_item_bytes.unwrap_or(0).into();
         let build_request = move |_: &Traffic, rng: &mut Rng| {
@@ -59,6 +66,7 @@ impl Scenario {
         monitor
             .print_line(&format!("{surge:?} had a hot node until {hot_duration:.1?}, failure_count={failure_count}"));
         simulation.get_world().add_count("milliseconds until a surge was spread", hot_duration.as_millis() as u64);
+        simulation.get_world().add_count("failed during a surge", failure_count);
         Ok(())
     }
 }
