@@ -122,7 +122,7 @@ impl Bench<'_> {
         self.summary.player_count = population.player_count;
         // A new fill would reset balances that the manifest's counts depend on.
         if manifest.finished_run_count == 0 && self.start_phase(Phase::Fill) {
-            self.fill_population(&population)?;
+            self.fill_population(&manifest, &population)?;
         }
         if self.context.arguments.phases.iter().any(|phase| matches!(phase, Phase::Run | Phase::Verify)) {
             self.wait_for_fill(&population.tables[0])?;

@@ -86,10 +86,12 @@ impl Bench<'_> {
     }
 
     /// Writes this process's accounts and slots. For `load` it writes only the accounts: the slots are its run phase.
-    pub(super) fn fill_population(&mut self, population: &Arc<Population>) -> Result<()> {
+    pub(super) fn fill_population(&mut self, manifest: &Manifest, population: &Arc<Population>) -> Result<()> {
         let context = &self.context.clone();
         let arguments = &context.arguments;
         let table = &population.tables[0];
+        // No run starts while a fill is unfinished, so the slots that this one has written are unchanged.
+        let is_unfinished = manifest.unfilled_process_indexes.contains(&arguments.process_index);
         run_task(async || record_fill(&Client::new(context), table, false).await)?;
         let shards: Vec<Shard> = self.take_shards().into_iter().map(|(shard, _)| shard).collect();
         let total_item_count =
@@ -101,13 +103,24 @@ impl Bench<'_> {
             if arguments.workload == Workload::Load {
                 return Ok(None);
             }
-            let inventory = Inventory::new(population, shard);
-            let previous_checkpoint = read_checkpoint(&client, table, shard.index).await?;
-            let mut writer = CheckpointWriter::for_fill(&previous_checkpoint.unwrap_or_default());
+            let mut inventory = Inventory::new(population, shard);
+            let previous_checkpoint = read_checkpoint(&client, table, shard.index).await?.unwrap_or_default();
+            let mut writer = CheckpointWriter::for_fill(&previous_checkpoint);
+            if is_unfinished && previous_checkpoint.shard_count == shard.count {
+                writer.set_fill_progress(previous_checkpoint.fill_progress);
+                item_count.fetch_add(
+                    previous_checkpoint.fill_progress.restore_slots(&mut inventory) as u64,
+                    Ordering::Relaxed,
+                );
+            }
             writer.clear_digest(&client, &inventory, false).await?;
             let traffic = GameTraffic::for_fill(context, inventory);
             let concurrency = FILL_CONCURRENCY.min(arguments.get_concurrency()).div_ceil(arguments.get_thread_count());
-            traffic.fill_slots(concurrency, |count| _ = item_count.fetch_add(count, Ordering::Relaxed)).await?;
+            traffic
+                .fill_slots_resumably(&mut writer, concurrency, |count| {
+                    _ = item_count.fetch_add(count, Ordering::Relaxed)
+                })
+                .await?;
             traffic.finish_traffic(writer).await.map(Some)
         };
         let start = Instant::now();

@@ -8,17 +8,19 @@ use super::key::Key;
 use super::population::Population;
 
 /// Returns a permutation of `0..key_count` in which each `batch_size` keys are adjacent in the database's key order.
-/// The batches are shuffled, because a sweep in key order would make each leaf hot in turn.
+/// The batches are shuffled, because a sweep in key order would make each leaf hot in turn. The same
+/// arguments give the same order.
 pub(super) fn order_batches(
     population: &Population,
     key_count: usize,
     batch_size: usize,
+    seed: u32,
     get_key: impl Fn(usize) -> Key,
 ) -> Vec<usize> {
     let mut indexes: Vec<usize> = (0..key_count).collect();
     indexes.sort_by_cached_key(|&index| compute_position(population, get_key(index)));
     let mut batches: Vec<&[usize]> = indexes.chunks(batch_size).collect();
-    fastrand::shuffle(&mut batches[..key_count / batch_size]);
+    fastrand::Rng::with_seed(seed.into()).shuffle(&mut batches[..key_count / batch_size]);
     batches.concat()
 }
 
@@ -36,7 +38,7 @@ mod tests {
     fn test_batches_cover_every_key_once_and_do_not_overlap() {
         let population = Population { tables: vec!["a".into(), "b".into()], ..Population::default() };
         let get_key = |index: usize| Key::for_account(Holder::Player(index as u32));
-        let mut indexes = order_batches(&population, 1010, 25, get_key);
+        let mut indexes = order_batches(&population, 1010, 25, 0, get_key);
         let mut batches: Vec<Vec<KeyPosition>> = indexes
             .chunks(25)
             .map(|batch| batch.iter().map(|&index| compute_position(&population, get_key(index))).collect())

@@ -84,7 +84,7 @@ pub(super) async fn read_all_records(
         let keys: Vec<Key> = indexes.iter().copied().map(&get_key).collect();
         read_records(client, population, &keys, |index, record| check_record(indexes[index], keys[index], record)).await
     };
-    let indexes = order_batches(population, key_count, KEYS_PER_READ, &get_key);
+    let indexes = order_batches(population, key_count, KEYS_PER_READ, fastrand::u32(..), &get_key);
     let batches = stream::iter(indexes.chunks(KEYS_PER_READ));
     batches.map(read_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
 }

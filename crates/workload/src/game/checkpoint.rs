@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::bulk::read_inventory;
+use super::fill_progress::FillProgress;
 use super::inventory::{Inventory, ViralKeys};
 use super::manifest::{build_key, build_number, parse_document, read_item};
 use super::open_writes::{OpenWrite, undo_open_writes};
+use super::population::Shard;
 use crate::client::Client;
 
 /// Bounds on the account updates that have applied.
@@ -51,6 +53,8 @@ pub(crate) struct Checkpoint {
     pub update_counts: UpdateCounts,
     /// With `--write-ahead`, the first violation of the shard's process, whose own output may be lost.
     pub first_violation: Option<String>,
+    /// It is zero unless a fill has written this checkpoint.
+    pub fill_progress: FillProgress,
     /// Keeps a delayed try from replacing a later checkpoint.
     sequence_number: u64,
     /// Stored in a binary attribute.
@@ -111,6 +115,7 @@ pub(crate) struct CheckpointWriter {
     sequence_number: u64,
     earlier_update_counts: UpdateCounts,
     first_violation: Option<String>,
+    fill_progress: FillProgress,
 }
 
 impl CheckpointWriter {
@@ -119,12 +124,31 @@ impl CheckpointWriter {
             sequence_number: previous.sequence_number,
             earlier_update_counts: previous.update_counts,
             first_violation: previous.first_violation.clone(),
+            fill_progress: FillProgress::default(),
         }
     }
 
     /// A fill resets the accounts, so earlier updates no longer count.
     pub fn for_fill(previous: &Checkpoint) -> Self {
         Self { earlier_update_counts: UpdateCounts::default(), ..Self::for_run(previous) }
+    }
+
+    /// Sets the progress in the following checkpoints.
+    pub fn set_fill_progress(&mut self, progress: FillProgress) {
+        self.fill_progress = progress;
+    }
+
+    /// Stores the progress of a fill. It keeps the sequence number, so it never refuses the final checkpoint of another
+    /// process that has taken over the shard.
+    pub(super) async fn store_fill_progress(&self, client: &Client, table: &str, shard: Shard) -> Result<()> {
+        let checkpoint = Checkpoint {
+            shard_count: shard.count,
+            first_violation: self.first_violation.clone(),
+            fill_progress: self.fill_progress,
+            sequence_number: self.sequence_number,
+            ..Checkpoint::default()
+        };
+        store_checkpoint(client, table, shard.index, &checkpoint).await
     }
 
     /// Stores a checkpoint for writes that no checkpoint is going to list.
@@ -167,6 +191,7 @@ impl CheckpointWriter {
             viral_slot_count: inventory.get_viral_slot_count(),
             update_counts: self.earlier_update_counts.add_counts(counts),
             first_violation: self.first_violation.clone(),
+            fill_progress: self.fill_progress,
             sequence_number: self.sequence_number,
             open_writes,
         }

@@ -12,9 +12,8 @@ use anyhow::Result;
 use fastrand::Rng;
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::batch_order::order_batches;
+use super::fill_progress::{compute_fill_item_id, order_fill};
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::mix::Action;
@@ -125,8 +124,9 @@ impl Planner {
         let all_slots = 0..inventory.player_slot_count;
         let (empty_slots, unfilled_slots) = match mode {
             WriteMode::Fill => {
-                let get_key = |slot_index| inventory.get_key(slot_index);
-                (VecDeque::new(), order_batches(&inventory.population, all_slots.len(), batch_size.into(), get_key))
+                let mut slots = order_fill(&inventory, batch_size);
+                slots.retain(|&slot_index| inventory.get_state(slot_index).is_empty());
+                (VecDeque::new(), slots)
             }
             WriteMode::Load => (VecDeque::new(), all_slots.collect()),
             _ => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), Vec::new()),
@@ -311,8 +311,7 @@ impl Planner {
             && let Some(slot_index) = self.empty_slots.pop_front().or_else(|| self.unfilled_slots.next())
         {
             if self.mode == WriteMode::Fill {
-                let item_id = xxh3_64(&self.inventory.shard.get_position(slot_index).to_le_bytes()).max(1);
-                self.add_slot_write(plan, slot_index, item_id);
+                self.add_slot_write(plan, slot_index, compute_fill_item_id(&self.inventory, slot_index));
             } else {
                 self.add_new_item(plan, slot_index);
             }

@@ -9,6 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use tokio::sync::Semaphore;
 
 use super::checkpoint::{CheckpointWriter, UpdateCounts, store_checkpoint};
+use super::fill_progress::FillCursor;
 use super::inventory::Inventory;
 use super::mix::{Action, Mix};
 use super::planner::{Planner, WriteMode, WritePlan};
@@ -26,6 +27,7 @@ use crate::report::{Completion, RequestResult};
 const INITIAL_WRITE_RATE: f64 = 50_000.0;
 const MAX_CONCURRENT_RESOLUTIONS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const FILL_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_AHEAD_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct GameTraffic {
@@ -85,7 +87,7 @@ impl GameTraffic {
         })
     }
 
-    /// Writes every slot, with `concurrency` requests in flight, and reports the size of each acknowledged batch.
+    /// Writes every empty slot, with `concurrency` requests in flight, and reports the size of each acknowledged batch.
     pub async fn fill_slots(self: &Rc<Self>, concurrency: u32, report_items: impl Fn(u64)) -> Result<()> {
         let run_client = async |_| {
             let mut exchange = Exchange::default();
@@ -101,6 +103,29 @@ impl GameTraffic {
             Ok(())
         };
         futures_util::future::try_join_all((0..concurrency).map(run_client)).await.map(drop)
+    }
+
+    /// Like [`Self::fill_slots`], and stores the progress, from which a later fill can continue.
+    pub async fn fill_slots_resumably(
+        self: &Rc<Self>,
+        writer: &mut CheckpointWriter,
+        concurrency: u32,
+        report_items: impl Fn(u64),
+    ) -> Result<()> {
+        let mut cursor = FillCursor::new(&self.planner.borrow().inventory, self.client.context.arguments.batch_size);
+        let shard = self.planner.borrow().inventory.shard;
+        let clients = Box::pin(self.fill_slots(concurrency, report_items));
+        let store_progress = Box::pin(async {
+            loop {
+                tokio::time::sleep(FILL_PROGRESS_INTERVAL).await;
+                writer.set_fill_progress(cursor.measure_progress(&self.planner.borrow().inventory));
+                // Without this checkpoint, a later fill only repeats more writes.
+                let _ = writer.store_fill_progress(&self.client, &self.population.tables[0], shard).await;
+            }
+        });
+        let result = futures_util::future::select(clients, store_progress).await.factor_first().0;
+        writer.set_fill_progress(cursor.measure_progress(&self.planner.borrow().inventory));
+        result
     }
 
     /// Counts a stall from `start`, and starts no try after `send_deadline`.

@@ -364,6 +364,30 @@ fn test_unfinished_fill_of_one_process_stops_the_later_phases() {
 }
 
 #[test]
+fn test_interrupted_fill_continues_and_its_earlier_items_are_verified() {
+    for loses_item in [false, true] {
+        let server = MockServer::start_server(Fault::None);
+        let is_batch = |request: &serde_json::Value| request["RequestItems"].is_object();
+        let failing_url = server.add_gateway(move |store, request| !is_batch(request) || store.items.len() < 1_000);
+        let flags = "purlane --players 20 --threads 1 --concurrency 1 --in-doubt-delay 0.2";
+        let command = format!("{flags} --phases create,fill --setup-timeout 4");
+        assert!(try_command_at(&failing_url, &command).is_err());
+        if loses_item {
+            let mut store = server.lock_store();
+            let key = store.items.keys().find(|key| key.2.starts_with("slot#")).unwrap().clone();
+            store.items.remove(&key);
+        }
+        let summary = try_command(&server, &format!("{flags} --phases fill,verify")).unwrap();
+        if loses_item {
+            // A fill that started over would have written the item again.
+            assert_violation(&summary, "differ from its checkpoint");
+        } else {
+            assert_verified(&summary);
+        }
+    }
+}
+
+#[test]
 fn test_invalid_flags_name_the_cause() {
     let server = MockServer::start_server(Fault::None);
     run_small_bench(&server, "purlane --phases create");
