@@ -241,8 +241,8 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
         }
         let group_ids = simulation.list_target_groups(0);
         ensure!(group_ids.len() > own_group_ids.len(), "machine 0 has only group_ids={group_ids:?}");
-        // Items may take half of 85% of the volume, and one table is under a tenth of it.
-        ensure!((33..=42).contains(&item_percent), "machine 0 has item_percent={item_percent}");
+        // Items may take 85% of the volume over an amplification of 1.1 to 2, and one table is under a tenth of it.
+        ensure!((33..=77).contains(&item_percent), "machine 0 has item_percent={item_percent}");
         let expected_ids = Vec::from_iter((0..=12).map(GroupId).filter(|group_id| !group_ids.contains(group_id)));
         let causes = Vec::from_iter(blocked_moves.iter().map(|blocked| (blocked.cause, &blocked.group_ids)));
         ensure!(causes == [(BlockCause::DiskSpace, &expected_ids)], "{blocked_moves:?}, expected_ids={expected_ids:?}");
