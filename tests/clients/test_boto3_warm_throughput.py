@@ -22,7 +22,10 @@ def test_new_table_is_spread_over_the_groups_that_its_throughput_needs(client, c
     # A leaf is planned for 300 writes/s.
     throughput = {"ReadUnitsPerSecond": 1, "WriteUnitsPerSecond": 1_200}
     description = client.create_table(**build_definition(table_name), WarmThroughput=throughput)["TableDescription"]
-    assert (description["TableStatus"], description["WarmThroughput"]) == ("ACTIVE", throughput | {"Status": "UPDATING"})
+    assert (description["TableStatus"], description["WarmThroughput"]) == (
+        "ACTIVE",
+        throughput | {"Status": "UPDATING"},
+    )
     wait_until_spread(client, table_name)
     assert count_groups(cluster, table_name) == 4
 

@@ -163,7 +163,13 @@ pub enum TransactionResult {
 #[allow(missing_docs)]
 pub enum CatalogRequest {
     /// Creates a table that is usable at once.
-    Create { name: String, key_schema: KeySchema, settings: TableSettings, created_unix_ms: u64, call: CallIdentity },
+    Create {
+        name: String,
+        key_schema: KeySchema,
+        settings: Box<TableSettings>,
+        created_unix_ms: u64,
+        call: CallIdentity,
+    },
     /// Returns a table, which may be in deletion.
     Describe { name: String },
     /// Returns up to `limit` names greater than `after`, in order.

@@ -77,7 +77,8 @@ impl Simulation {
             let key_schema = build_schema();
             let settings = TableSettings::default();
             let call = self.create_call();
-            let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
+            let request =
+                CatalogRequest::Create { name, key_schema, settings: settings.into(), created_unix_ms: 0, call };
             match self.execute_catalog_call(request).await? {
                 CatalogResponse::Table(table) => return Ok(table.id),
                 CatalogResponse::InUse => self.sleep_for(POLL_INTERVAL).await,

@@ -263,7 +263,7 @@ impl<B: Backend> Call<'_, B> {
         let request = CatalogRequest::Create {
             name: name.into(),
             key_schema,
-            settings,
+            settings: settings.into(),
             created_unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
             call: self.compute_identity(),
         };

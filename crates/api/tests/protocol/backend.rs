@@ -125,7 +125,15 @@ impl MemoryBackend {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
                 let id = TableId(catalog.version as u32 + 1);
                 let root_group_id = GroupId(1);
-                Some(TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings })
+                Some(TableRecord {
+                    id,
+                    name,
+                    key_schema,
+                    root_group_id,
+                    created_unix_ms,
+                    is_deleting: false,
+                    settings: *settings,
+                })
             }
             CatalogRequest::Describe { name } => {
                 return find_table(&name).map_or(CatalogResponse::NotFound, CatalogResponse::Table);

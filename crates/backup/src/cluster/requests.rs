@@ -111,7 +111,7 @@ pub(crate) async fn create_table(
     let create_request = |call| {
         let key_schema = key_schema.clone();
         let settings = settings.clone();
-        CatalogRequest::Create { name: name.into(), key_schema, settings, created_unix_ms, call }
+        CatalogRequest::Create { name: name.into(), key_schema, settings: settings.into(), created_unix_ms, call }
     };
     call_catalog(host, create_request).await?;
     let table = fetch_table(host, name).await?.filter(|table| !table.is_deleting);

@@ -108,7 +108,8 @@ impl Controller {
         }
         let is_deletion = matches!(request, CatalogRequest::Delete { .. });
         let response = match request {
-            CatalogRequest::Create { name, key_schema, mut settings, created_unix_ms, .. } => {
+            CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
+                let mut settings = *settings;
                 // A restore passes the settings of a table that was already spread.
                 settings.warm_throughput.iter_mut().for_each(|throughput| throughput.is_spreading = true);
                 self.create_ledger();

@@ -360,7 +360,7 @@ impl Table {
                 hash_key: KeyAttribute { name: "id".into(), key_type: KeyType::Number },
                 sort_key: None,
             },
-            settings: TableSettings::default(),
+            settings: Box::default(),
             created_unix_ms: (Duration::from_nanos(cluster.now.0) + clock_lead).as_millis() as u64,
             call: CallIdentity::new(cluster.allocate_id().into(), 1),
         };

@@ -53,7 +53,7 @@ pub fn enlarge_map(cluster: &mut Cluster, table: &Table) {
         let request = CatalogRequest::Create {
             name: format!("table{index}"),
             key_schema: table.0.key_schema.clone(),
-            settings: TableSettings::default(),
+            settings: Box::default(),
             created_unix_ms: 0,
             call: CallIdentity::new(cluster.allocate_id().into(), 1),
         };

@@ -16,7 +16,7 @@ fn create_named_table(cluster: &mut Cluster, name: String, model: &Table) -> Tab
     let request = CatalogRequest::Create {
         name,
         key_schema: model.0.key_schema.clone(),
-        settings: TableSettings::default(),
+        settings: Box::default(),
         created_unix_ms: 0,
         call: CallIdentity::new(cluster.allocate_id().into(), 1),
     };

@@ -63,7 +63,7 @@ impl<'a> PairedItems<'a> {
     pub async fn run_traffic(simulation: &'a Simulation, host: &'a SimulatedFeedHost) -> Result<()> {
         let settings = TableSettings { indexes: build_indexes(), ..TableSettings::default() };
         let (name, key_schema, call) = (TABLE_NAME.into(), build_schema(), simulation.create_call());
-        let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
+        let request = CatalogRequest::Create { name, key_schema, settings: settings.into(), created_unix_ms: 0, call };
         let CatalogResponse::Table(table) = simulation.execute_catalog_call(request).await? else {
             bail!("the table {TABLE_NAME} was not created");
         };
