@@ -1,10 +1,11 @@
 //! The checksummed unit of table and key files: a payload, one byte for its compression, and a checksum of both.
 //!
-//! Invariant: the checksum's seed depends on the table, the file and the offset, so a frame is valid in one place only.
+//! Invariant: the checksum depends on the table, the file and the offset, so a frame is valid in one place only.
 
 use std::borrow::Cow;
 use std::cell::RefCell;
 
+use crc_fast::{CrcAlgorithm, checksum};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zstd::bulk::{Compressor, Decompressor};
 
@@ -38,7 +39,8 @@ impl FramePosition {
             Self::KeyList(offset) => offset | 1 << 62,
             Self::Tail => 1 << 63,
         };
-        xxh3_64_with_seed(data, id.checksum_seed ^ position).to_le_bytes()
+        let mask = xxh3_64_with_seed(&position.to_le_bytes(), id.checksum_seed);
+        (checksum(CrcAlgorithm::Crc64Nvme, data) ^ mask).to_le_bytes()
     }
 }
 

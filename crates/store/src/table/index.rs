@@ -43,6 +43,17 @@ pub(crate) struct Index {
     /// For each block, its prefix-compressed start and its size.
     entries: Bytes,
     groups: Box<[Group]>,
+    /// The prefix that the starts of all groups share.
+    shared_prefix: Key,
+    /// The next eight bytes of each group's start, padded with zeros. A search of these misses the CPU's cache far less.
+    abbreviations: Box<[u64]>,
+}
+
+fn abbreviate_key(suffix: &[u8]) -> u64 {
+    let mut bytes = [0; size_of::<u64>()];
+    let length = suffix.len().min(bytes.len());
+    bytes[..length].copy_from_slice(&suffix[..length]);
+    u64::from_be_bytes(bytes)
 }
 
 /// The entry of one block.
@@ -60,7 +71,7 @@ impl Index {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.entries.len() + size_of_val(&*self.groups)
+        self.entries.len() + size_of_val(&*self.groups) + size_of_val(&*self.abbreviations)
     }
 
     /// Returns `None` at the end of the index.
@@ -70,6 +81,28 @@ impl Index {
         let (shared_bytes, suffix) = take_key_parts(&mut input)?;
         let block_bytes = take_varint(&mut input).expect(VALID_INDEX) as u64;
         Some(Entry { shared_bytes, suffix, block_bytes, end_offset: self.entries.len() - input.len() })
+    }
+
+    fn get_start(&self, group: &Group) -> &[u8] {
+        self.read_entry(group.entry_offset).expect(VALID_INDEX).suffix
+    }
+
+    /// Returns the groups whose abbreviations do not tell their order with `bound`. Those before them start below it.
+    fn find_tied_groups(&self, bound: &[u8]) -> Range<usize> {
+        let Some(suffix) = bound.strip_prefix(&self.shared_prefix[..]) else {
+            let count = if *bound < *self.shared_prefix { 0 } else { self.groups.len() };
+            return count..count;
+        };
+        let abbreviation = abbreviate_key(suffix);
+        let start = self.abbreviations.partition_point(|other| *other < abbreviation);
+        let rest = &self.abbreviations[start..];
+        start
+            ..start
+                + if rest.first() == Some(&abbreviation) {
+                    rest.partition_point(|other| *other == abbreviation)
+                } else {
+                    0
+                }
     }
 
     /// Returns the block after `block`, whose start is the exclusive end of its keys.
@@ -88,9 +121,10 @@ impl Index {
     pub fn find_block(&self, bound: &[u8], direction: Direction) -> Option<BlockLocation> {
         let is_candidate =
             |ordering: Ordering| ordering.is_lt() || (ordering.is_eq() && direction == Direction::Forward);
-        let group_count = self.groups.partition_point(|group| {
-            is_candidate(self.read_entry(group.entry_offset).expect(VALID_INDEX).suffix.cmp(bound))
-        });
+        let Range { start, end } = self.find_tied_groups(bound);
+        let tied_count =
+            self.groups[start..end].partition_point(|group| is_candidate(self.get_start(group).cmp(bound)));
+        let group_count = start + tied_count;
         // The length of the prefix that the last candidate shares with `bound`. Most starts need no comparison.
         let mut matching_bytes = 0;
         Some(self.search_group(group_count.checked_sub(1)?, |entry, _| {
@@ -176,6 +210,48 @@ impl IndexBuilder {
 
     pub fn finish_index(self) -> Index {
         let entries = self.entries.into_boxed_slice().into();
-        Index { block_count: self.block_count, entries, groups: self.groups.into() }
+        let mut index =
+            Index { block_count: self.block_count, entries, groups: self.groups.into(), ..Index::default() };
+        if let Some((first, last)) = index.groups.first().zip(index.groups.last()) {
+            let shared_bytes = count_shared_bytes(index.get_start(first), index.get_start(last));
+            index.shared_prefix = Key::copy_from_slice(&index.get_start(first)[..shared_bytes]);
+            let suffixes = index.groups.iter().map(|group| &index.get_start(group)[shared_bytes..]);
+            index.abbreviations = suffixes.map(abbreviate_key).collect();
+        }
+        index
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn test_search_equals_a_linear_one() {
+        for seed in 0..100 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (prefix_bytes, block_count) = (rng.usize(..4), rng.usize(1..300));
+            let mut generate_key = |prefix_bytes| {
+                let suffix = Vec::from_iter((0..rng.usize(1..24)).map(|_| [0, 0, 0, 0, 1, 255][rng.usize(..6)]));
+                [vec![1; prefix_bytes], suffix].concat()
+            };
+            let starts = Vec::from_iter(BTreeSet::from_iter((0..block_count).map(|_| generate_key(prefix_bytes))));
+            let mut builder = IndexBuilder::default();
+            (0..).zip(&starts).for_each(|(index, start)| builder.add_block(start, index * 10..index * 10 + 10, 0));
+            let index = builder.finish_index();
+            for bound in starts.iter().cloned().chain((0..300).map(|index| generate_key(index % 4))) {
+                for direction in [Direction::Forward, Direction::Backward] {
+                    let is_candidate =
+                        |start: &Vec<u8>| *start < bound || (*start == bound && direction == Direction::Forward);
+                    let expected_block =
+                        starts.iter().rposition(is_candidate).map(|index| (index as u64 * 10, starts[index].clone()));
+                    let block =
+                        index.find_block(&bound, direction).map(|block| (block.offsets.start, block.start.to_vec()));
+                    assert_eq!(block, expected_block, "seed={seed}, bound={bound:?}, direction={direction:?}");
+                }
+            }
+        }
     }
 }
