@@ -114,7 +114,7 @@ fn measure_store(data_directory: &Path, store: OldStore, config: &ConversionConf
         previous_key = key;
     }
     // The steps of the conversion end at other keys than these.
-    inspection.peak_bytes = inspection.new_bytes.min(inspection.peak_bytes + 2 * max_step_bytes);
+    inspection.peak_bytes = inspection.new_bytes.min(inspection.peak_bytes + max_step_bytes);
     Ok(inspection)
 }
 

@@ -64,8 +64,12 @@ pub fn create_overlay(source_directory: &Path, overlay_directory: &Path) -> io::
             }
         }
     }
-    fs::write(overlay_directory.join(STORE_DIRECTORY_NAME).join(MARKER_NAME), "")?;
+    mark_overlay(&overlay_directory.join(STORE_DIRECTORY_NAME))?;
     Ok(SourceLock { _lock: lock })
+}
+
+pub(crate) fn mark_overlay(store_directory: &Path) -> io::Result<()> {
+    fs::write(store_directory.join(MARKER_NAME), "")
 }
 
 pub(crate) fn is_overlay(store_directory: &Path) -> bool {

@@ -12,10 +12,10 @@ use std::{env, fs, thread};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_rocksdb::{
-    EngineKind, KEPT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, convert_stores, has_kept_store,
+    EngineKind, KEPT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, convert_stores, create_overlay, has_kept_store,
     open_disk_with_engine,
 };
-use coppicedb_storage::{Engine, OpenError, SpaceId, WriteBuffer};
+use coppicedb_storage::{Engine, OpenError, SpaceId, Storage, StorageConfig, WriteBuffer};
 use fastrand::Rng;
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -226,4 +226,25 @@ fn test_block_that_rocksdb_has_discarded_stays_discarded() {
     drop(engine);
     store.write_fixture(directory.path(), "discarded.tar.gz");
     store.check_engine(&*open_engine(EngineKind::Native, directory.path()).unwrap());
+}
+
+#[test]
+fn test_conversion_of_an_overlay_changes_no_file_of_its_source() {
+    let [source, overlay] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let open_storage = |kind, path: &Path| {
+        let disk = open_disk_with_engine(kind, path, path, BUDGET_BYTES, TableIo::Buffered, Arc::default());
+        Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(BUDGET_BYTES)).unwrap()
+    };
+    let read_files = || {
+        let entries = ["log", "store"].into_iter().flat_map(|name| fs::read_dir(source.path().join(name)).unwrap());
+        BTreeMap::from_iter(
+            entries.map(|entry| entry.unwrap().path()).map(|path| (path.clone(), fs::read(path).unwrap())),
+        )
+    };
+    drop(open_storage(EngineKind::RocksDb, source.path()));
+    let files = read_files();
+    let _lock = create_overlay(source.path(), overlay.path()).unwrap();
+    drop(open_storage(EngineKind::Native, overlay.path()));
+    assert_eq!(EngineKind::detect_engine(overlay.path()).unwrap(), Some(EngineKind::Native));
+    assert!(read_files() == files);
 }

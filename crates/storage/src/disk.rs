@@ -206,7 +206,7 @@ pub trait Engine: EngineReader {
         keys.iter().map(|(space, key)| self.get(*space, key)).collect()
     }
     /// Like a forward [`EngineReader::scan_step`] that waits for the disk once, for a visitor that needs all entries.
-    /// Returns `None` if it has visited nothing and the caller must scan instead.
+    /// Returns `None` if the caller must scan instead. Only a read that may not pause can have visited entries by then.
     fn read_range(&self, _: SpaceId, _: &KeyRange, _: ReadAhead, _: &mut Visitor<'_>) -> Option<ScanStep> {
         None
     }

@@ -15,7 +15,8 @@ use coppicedb_storage::{OpenError, StorageConfig};
 use super::open_table_directory;
 use crate::file_system::{DirectoryLock, read_volume_usage};
 use crate::metadata_copy::MetadataCopy;
-use crate::{DiskBudget, LOG_DIRECTORY_NAME, TableIo, lock_directory};
+use crate::overlay::{is_overlay, mark_overlay};
+use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, lock_directory};
 
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -86,7 +87,13 @@ pub(crate) fn convert_shards(shards: &[Shard<'_>], memory_budget_bytes: u64) -> 
                 keeps_old_store = retention == Retention::Keep,
                 "converting the store of an earlier release, which cannot start on this directory afterwards"
             );
+            let store_directory = directory.join(STORE_DIRECTORY_NAME);
+            let was_overlay = is_overlay(&store_directory);
             begin_conversion(directory, inspection, retention)?;
+            // Otherwise the log would write through its links.
+            if was_overlay {
+                mark_overlay(&store_directory).map_err(describe_error(directory))?;
+            }
         }
     }
     let results = map_shards(shards, |shard| run_conversion(shard, &config));

@@ -285,10 +285,11 @@ impl Table {
         let count_lower_bytes = |bound: &[u8]| {
             self.0.tail.index.find_block(bound, Direction::Backward).map_or(0, |block| block.offsets.end)
         };
-        if !self.has_entries_around(range) {
+        let Some(entries) = self.0.tail.entry_range.as_ref().filter(|entries| entries.overlaps(range)) else {
             return 0;
-        }
-        count_lower_bytes(&range.end) - count_lower_bytes(&range.start)
+        };
+        let end = if entries.end <= range.end { self.0.record.data_bytes } else { count_lower_bytes(&range.end) };
+        end - if range.start <= entries.start { 0 } else { count_lower_bytes(&range.start) }
     }
 
     /// Returns a bound strictly within `range`, below which the range has about `size_bytes` of blocks.
