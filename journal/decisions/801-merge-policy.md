@@ -1,0 +1,53 @@
+# The merges of the native store
+
+## The problem
+
+Merges took 13 of a request's 142 µs with data of ten times the memory, and RocksDB's levels made the [tiered slices](422-tiered-slices.md)
+need moves between levels that wrote nothing but a manifest. With our own tables a slice is a list, and the policy can be stated directly.
+[store-tables.md](../../docs/internals/store-tables.md#merges) has the rules.
+
+## Measurements
+
+The real tables and policy, in memory, with sizes of 1/256: checkpoints of 200 items of 500 bytes, bases of at most 1 MiB, uniform
+overwrites, and every due merge run at once. Sizes include key files and tails.
+
+| Slices | Limit of the deltas | Table writes over checkpoint writes | Space over data | Most tables over a key |
+| --- | --- | --- | --- | --- |
+| 48 | 25% | 4.4 | 1.27 | 9.0 |
+| 36 | 12% | 6.0 | 1.14 | 8.0 |
+| 251 | 25% | 5.6 | 1.27 | 13.1 |
+| 184 | 12% | 7.2 | 1.13 | 10.9 |
+
+A model of keys alone had predicted the space exactly, and 3.6 to 4.5 and 4.8 to 6.1 for the writes. The stores here are larger in
+relation to their checkpoints than the model's. In `storage_benchmark`, with 2 GB, table writes are 2.6 times the checkpoints, and RocksDB's 2.5 times.
+
+## Decisions
+
+**The choice between a delta and a base is made for each slice.** The first design merged a whole store into its bases once the
+checkpoint tables exceeded half of them. A store has one large column and up to ten small ones, most of them queues. Each would have
+got a tiny delta from every merge of checkpoint tables, and a second merge soon after. Now a slice that is small, or mostly deleted, gets
+its base in the same pass.
+
+**A slice never spans columns.** An emptied queue would otherwise join the slice of some items, and its next entries would become
+deltas of a 256 MiB base.
+
+**Deleted space is computed from the current tables, not recorded when the deletion is written.** Recording it once is cheaper, but a
+slice can split afterwards, and one half would never learn that a dropped table's data is under a range deletion. Only the samples of
+replaced large values are recorded, in the tail of the table that replaces them. That replaces a separate file of samples.
+
+**A slice with deltas as large as the limit of a base is merged, whatever the shard's share.** Ascending keys all go to the last
+slice. Under the shard's limit alone, that slice could have grown to a quarter of the shard, and its merge would have needed as much free space.
+
+**A covered table is removed by a merge without output,** and not by the checkpoint that covers it. A running merge therefore never loses an input.
+
+**"Half full" compares the tables with the free space.** The first version used the volume's used share. On a volume that other
+programs had filled to 80%, a store of 2 GB with 50 GB free was compressed, and merges took 3.0 µs for each KB in place of 1.6. The
+values were random, so all of that was wasted. The writer now also skips up to 31 blocks after repeated failures to compress.
+
+**While a slice merge runs, only checkpoint tables are candidates.** The caller first dropped a plan of the wrong kind, so an urgent
+slice hid the due checkpoint tables, and the second thread stayed idle.
+
+## Not done
+
+- Bases end up with half of their limit on average, because a split is decided from the size of the inputs, overwritten values included.
+- A Query reads one extent of each table that has its hash key. Under uniform writes those are all tables; see [800](800-table-format.md).
