@@ -231,9 +231,18 @@ fn test_block_that_rocksdb_has_discarded_stays_discarded() {
 #[test]
 fn test_conversion_of_an_overlay_changes_no_file_of_its_source() {
     let [source, overlay] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-    let open_storage = |kind, path: &Path| {
+    let append_record = |kind, path: &Path| {
         let disk = open_disk_with_engine(kind, path, path, BUDGET_BYTES, TableIo::Buffered, Arc::default());
-        Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(BUDGET_BYTES)).unwrap()
+        let mut opened = Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(BUDGET_BYTES)).unwrap();
+        opened.storage.append_record(|output| output.extend_from_slice(b"record"));
+        let event = opened.log_worker.run(opened.storage.take_log_job().unwrap());
+        opened.storage.handle_event(event);
+        // That prepares the free segments, to which the next process writes.
+        opened.storage.handle_tick();
+        while let Some(job) = opened.storage.take_checkpoint_job() {
+            opened.storage.handle_event(opened.checkpoint_worker.run(job));
+        }
+        assert_eq!(opened.storage.get_failure(), None);
     };
     let read_files = || {
         let entries = ["log", "store"].into_iter().flat_map(|name| fs::read_dir(source.path().join(name)).unwrap());
@@ -241,10 +250,10 @@ fn test_conversion_of_an_overlay_changes_no_file_of_its_source() {
             entries.map(|entry| entry.unwrap().path()).map(|path| (path.clone(), fs::read(path).unwrap())),
         )
     };
-    drop(open_storage(EngineKind::RocksDb, source.path()));
+    append_record(EngineKind::RocksDb, source.path());
     let files = read_files();
     let _lock = create_overlay(source.path(), overlay.path()).unwrap();
-    drop(open_storage(EngineKind::Native, overlay.path()));
+    append_record(EngineKind::Native, overlay.path());
     assert_eq!(EngineKind::detect_engine(overlay.path()).unwrap(), Some(EngineKind::Native));
     assert!(read_files() == files);
 }
