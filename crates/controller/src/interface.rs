@@ -64,6 +64,8 @@ pub struct DiskSpace {
     pub free_bytes: u64,
     /// The space of the node's own files. Other programs can use the rest of the volume.
     pub used_bytes: u64,
+    /// The data from before the conversion of the store is still on the volume.
+    pub has_kept_store: bool,
     /// The node has discarded a copy that filled the disk, and refuses it until there is more space.
     pub is_refusing_copies: bool,
 }

@@ -61,6 +61,7 @@ impl LocalNode for LocalView<'_> {
             capacity_bytes: statistics.total_disk_bytes,
             free_bytes: statistics.free_disk_bytes,
             used_bytes: statistics.used_disk_bytes,
+            has_kept_store: statistics.has_kept_store,
             is_refusing_copies: self.host.iterate_refused_copies().next().is_some(),
         }
     }

@@ -11,10 +11,10 @@ use std::time::Instant;
 
 use coppicedb_storage::{DiskUsage, File, FileSystem};
 
-use crate::DiskBudget;
 use crate::overlay::is_overlay;
 use crate::read_confirmation::{UNREADABLE_EXTENSION, confirm_result, is_unreadable, retry_read};
 use crate::start_reserve::{release_log_reserve, restore_reserve};
+use crate::{DiskBudget, KEPT_DIRECTORY_NAME};
 
 /// The locked file of a data directory.
 pub(crate) struct DirectoryLock(pub fs::File);
@@ -35,12 +35,22 @@ pub(crate) struct LogDirectory {
     directory: fs::File,
     busy_microseconds: Arc<AtomicU64>,
     budget: Arc<DiskBudget>,
+    /// If so, the directory is looked up each time, since the operator deletes it while the node runs.
+    had_kept_store: bool,
     _lock: Arc<DirectoryLock>,
 }
 
 impl LogDirectory {
     pub fn open(path: PathBuf, lock: Arc<DirectoryLock>, budget: Arc<DiskBudget>) -> io::Result<Self> {
-        Ok(Self { directory: fs::File::open(&path)?, path, busy_microseconds: Arc::default(), budget, _lock: lock })
+        let had_kept_store = path.with_file_name(KEPT_DIRECTORY_NAME).is_dir();
+        Ok(Self {
+            directory: fs::File::open(&path)?,
+            path,
+            busy_microseconds: Arc::default(),
+            budget,
+            had_kept_store,
+            _lock: lock,
+        })
     }
 
     fn get_segment_path(&self, file_number: u64) -> PathBuf {
@@ -116,6 +126,10 @@ impl FileSystem for LogDirectory {
 
     fn get_busy_microseconds(&self) -> u64 {
         self.busy_microseconds.load(Ordering::Relaxed)
+    }
+
+    fn has_kept_store(&self) -> bool {
+        self.had_kept_store && self.path.with_file_name(KEPT_DIRECTORY_NAME).is_dir()
     }
 
     fn generate_nonce(&self) -> u64 {

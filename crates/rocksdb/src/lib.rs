@@ -38,7 +38,7 @@ pub use coppicedb_converter::KEPT_DIRECTORY_NAME;
 use coppicedb_storage::{Disk, Engine, OpenError, StorageConfig, StorageError};
 pub use engine_kind::EngineKind;
 pub use marker::get_default_runtime_directory;
-pub use native::{convert_stores, has_kept_store};
+pub use native::convert_stores;
 pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
 pub use stored_format::{StoredFormat, read_stored_format};

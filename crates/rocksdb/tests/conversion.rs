@@ -12,7 +12,7 @@ use std::{env, fs, thread};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_rocksdb::{
-    EngineKind, KEPT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, convert_stores, create_overlay, has_kept_store,
+    EngineKind, KEPT_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, convert_stores, create_overlay,
     open_disk_with_engine,
 };
 use coppicedb_storage::{Engine, OpenError, SpaceId, Storage, StorageConfig, WriteBuffer};
@@ -160,7 +160,7 @@ fn test_converted_store_equals_the_old_one_and_continues() {
         let engine = open_engine(EngineKind::Native, directory.path()).unwrap();
         store.check_engine(&*engine);
         // A volume that other programs have filled can lack the space.
-        if has_kept_store(directory.path()) {
+        if directory.path().join(KEPT_DIRECTORY_NAME).exists() {
             store
                 .check_engine(&*open_engine(EngineKind::RocksDb, &directory.path().join(KEPT_DIRECTORY_NAME)).unwrap());
         }

@@ -64,6 +64,10 @@ pub trait FileSystem: Send + Sync {
     fn get_busy_microseconds(&self) -> u64 {
         0
     }
+    /// Returns whether the data from before the conversion of the store still takes space. Must not block.
+    fn has_kept_store(&self) -> bool {
+        false
+    }
     /// Returns a random number that no copy of this disk will ever be given.
     fn generate_nonce(&self) -> u64;
 }

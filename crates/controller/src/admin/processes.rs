@@ -37,6 +37,7 @@ impl NodeStatus {
         self.read_rate += shard.read_rate;
         self.disk_capacity_bytes += shard.disk_capacity_bytes;
         self.disk_free_bytes += shard.disk_free_bytes;
+        self.has_kept_store |= shard.has_kept_store;
     }
 }
 

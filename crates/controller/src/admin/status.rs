@@ -31,6 +31,7 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
         read_rate: 0.0,
         disk_capacity_bytes: disk.capacity_bytes,
         disk_free_bytes: disk.free_bytes,
+        has_kept_store: disk.has_kept_store,
     }
 }
 

@@ -267,6 +267,9 @@ pub struct NodeStatus {
     pub read_rate: f64,
     pub disk_capacity_bytes: u64,
     pub disk_free_bytes: u64,
+    /// Its data directory still has the data from before the conversion of its store.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_kept_store: bool,
 }
 
 /// The condition of a group.

@@ -51,7 +51,13 @@ fn assert_balance(model: &Model, case: &str) {
 
 /// Returns a volume that holds only one node's files.
 const fn create_disk(capacity_bytes: u64, free_bytes: u64) -> DiskSpace {
-    DiskSpace { capacity_bytes, free_bytes, used_bytes: capacity_bytes - free_bytes, is_refusing_copies: false }
+    DiskSpace {
+        capacity_bytes,
+        free_bytes,
+        used_bytes: capacity_bytes - free_bytes,
+        has_kept_store: false,
+        is_refusing_copies: false,
+    }
 }
 
 #[test]

@@ -170,6 +170,14 @@ pub fn format_status(status: &ClusterStatus) -> String {
             join_values(&unsynchronized_ids)
         );
     }
+    let keeping_ids: Vec<_> = status.nodes.iter().filter(|node| node.has_kept_store).map(|node| node.id).collect();
+    if !keeping_ids.is_empty() {
+        text += &format!(
+            "Node {} keeps its data from before the conversion of its store. Once you have checked your tables, delete \
+             `before-conversion` in its --data-dir and in each `shard-N` there. The node can keep running.\n",
+            join_values(&keeping_ids)
+        );
+    }
     text.extend(status.history_conflicts.iter().map(|conflict| format!("WARNING: {}.\n", conflict.message)));
     let refusing = if status.is_superseded { "this" } else { "that" };
     for address in &status.conflicting_clusters {

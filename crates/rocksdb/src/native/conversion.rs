@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use coppicedb_converter::old::CheckpointCopies;
 use coppicedb_converter::{
-    Conversion, ConversionConfig, KEPT_DIRECTORY_NAME, Retention, StoreState, begin_conversion, choose_retention,
-    detect_state, inspect_store,
+    Conversion, ConversionConfig, Retention, StoreState, begin_conversion, choose_retention, detect_state,
+    inspect_store,
 };
 use coppicedb_storage::{OpenError, StorageConfig};
 
@@ -125,9 +125,4 @@ fn run_conversion((data_directory, lock): Shard<'_>, config: &ConversionConfig) 
     }
     tracing::info!(data_directory = %data_directory.display(), "converted the store");
     Ok(())
-}
-
-/// Returns whether a conversion has kept the old store of one shard's `data_directory`.
-pub fn has_kept_store(data_directory: &Path) -> bool {
-    data_directory.join(KEPT_DIRECTORY_NAME).is_dir()
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub(crate) use conversion::convert_shards;
-pub use conversion::{convert_stores, has_kept_store};
+pub use conversion::convert_stores;
 use coppicedb_storage::{OpenError, StorageConfig};
 use coppicedb_store::{MemoryLimits, RepairStep, Scrubber, StoreConfig, StoreEngine, StoreSet};
 use workers::Workers;

@@ -80,6 +80,8 @@ pub struct StorageStatistics {
     pub free_disk_bytes: u64,
     /// Size of the volume.
     pub total_disk_bytes: u64,
+    /// See [`crate::FileSystem::has_kept_store`].
+    pub has_kept_store: bool,
 }
 
 impl Storage {
@@ -168,6 +170,7 @@ impl Storage {
                 + self.maintenance.get_spill_queue().get_disk_bytes(),
             free_disk_bytes: self.disk_usage.free_bytes,
             total_disk_bytes: self.disk_usage.total_bytes,
+            has_kept_store: self.pool.file_system.has_kept_store(),
             ..self.counters
         }
     }

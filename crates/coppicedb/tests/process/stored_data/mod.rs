@@ -182,6 +182,34 @@ fn test_data_directory_of_each_release_is_converted_whole() {
 }
 
 #[test]
+fn test_status_names_a_kept_store_until_it_is_deleted() {
+    let sandbox = Sandbox::new();
+    run_tar(
+        &sandbox,
+        "--extract",
+        &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/coppice-0.1.0-format-8.tar.gz"),
+        &[],
+    );
+    let flags = format!("{} --native-store", sandbox.find_moved_from_flag(0));
+    let Server { process, sandbox, .. } = Server::start_shards(sandbox, 1, &flags);
+    drop(process);
+    // The conversion keeps nothing on a volume that other programs have filled.
+    let kept_path = sandbox.get_path("node-0/before-conversion");
+    fs::create_dir_all(&kept_path).unwrap();
+    let server = Server::start_shards(sandbox, 1, &flags);
+    let read_status = || {
+        let output = server.sandbox.run_command(&format!("status --endpoint {}", server.sandbox.get_url(0)));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    wait_until("the status names the directory", || read_status().contains("delete `before-conversion`"));
+    fs::remove_dir_all(kept_path).unwrap();
+    wait_until("the status omits it", || {
+        let text = read_status();
+        text.contains("nodes up") && !text.contains("before-conversion")
+    });
+}
+
+#[test]
 fn test_generated_data_directory_is_read_whole() {
     let directory = tempfile::TempDir::new().unwrap();
     let archive_path = directory.path().join("data.tar.gz");
