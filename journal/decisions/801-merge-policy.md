@@ -21,6 +21,22 @@ overwrites, and every due merge run at once. Sizes include key files and tails.
 A model of keys alone had predicted the space exactly, and 3.6 to 4.5 and 4.8 to 6.1 for the writes. The stores here are larger in
 relation to their checkpoints than the model's. In `storage_benchmark`, with 2 GB, table writes are 2.6 times the checkpoints, and RocksDB's 2.5 times.
 
+On a cluster with 3 GB of data and ample space, the first limits of 25% and 8 checkpoint tables lost to RocksDB: background work took 16 µs for each
+request in place of 10, and writes stalled at the peak. Eight checkpoints were 22% of that store, so nearly every round rewrote all bases, where RocksDB waited
+for 50% and 12 checkpoints. Each cell below is the table writes, the space and the tables over a key, measured as above.
+
+| Checkpoint tables | Limit of the deltas | A checkpoint is 2.7% of the data | The same, with skewed keys | A checkpoint is 0.5% of the data |
+| --- | --- | --- | --- | --- |
+| 8 | 25% | 3.3; 1.32; 6.9 | 3.1; 1.32; 7.6 | 4.4; 1.27; 10.5 |
+| 8 | 50% | 2.7; 1.52; 8.7 | 2.6; 1.48; 9.1 | 3.8; 1.40; 11.2 |
+| 8 | 100% | 2.6; 1.62; 8.4 | 2.6; 1.51; 8.5 | 3.9; 1.41; 10.9 |
+| 12 | 25% | 3.1; 1.37; 8.4 | 2.9; 1.37; 8.6 | 4.1; 1.28; 11.5 |
+| 12 | 50% | 2.6; 1.61; 9.7 | 2.5; 1.50; 10.3 | 3.5; 1.53; 13.3 |
+| 12 | 100% | 2.4; 1.77; 11.1 | 2.3; 1.68; 11.1 | 3.5; 1.58; 13.0 |
+
+With ample space the limits are now 12 and 50%, which saves 27% to 32% of the merged bytes, for about three more tables under a cold Query. A higher limit gains little, because
+the rules for the number of deltas then rewrite the bases anyway.
+
 ## Decisions
 
 **The choice between a delta and a base is made for each slice.** The first design merged a whole store into its bases once the

@@ -21,7 +21,7 @@ pub struct StoreConfig {
     pub max_base_bytes: u64,
     /// Checkpoint tables are divided among the slices only once each slice gets about this much.
     pub min_delta_bytes: u64,
-    /// The number of checkpoint tables that starts their merge.
+    /// The number of checkpoint tables that starts their merge. With ample free space it is half as many more.
     pub checkpoint_table_count: usize,
     /// The number of deltas of similar size that are merged into one.
     pub similar_delta_count: usize,

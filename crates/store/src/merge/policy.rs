@@ -13,10 +13,13 @@ use crate::layout::Slice;
 use crate::table::Table;
 use crate::{Compression, StoreConfig, StoreLayout};
 
-/// The most that a shard's deltas may hold, as a share of its bases: on an empty volume, and on a full one.
-const DELTA_SHARES: (f64, f64) = (0.25, 0.12);
-/// The used shares of the volume between which that limit falls.
-const FILLING_SHARES: (f64, f64) = (0.6, 0.85);
+/// The shares of their available space that a shard's tables take, at which the next two arrays apply. Ample space is
+/// traded for fewer merges.
+const USED_SHARES: [f64; 4] = [0.3, 0.5, 0.6, 0.85];
+/// The most that a shard's deltas may hold, as a share of its bases.
+const DELTA_LIMITS: [f64; 4] = [0.5, 0.25, 0.25, 0.12];
+/// The factor of [`StoreConfig::checkpoint_table_count`].
+const CHECKPOINT_FACTORS: [f64; 4] = [1.5, 1.0, 1.0, 1.0];
 /// A slice of which deletions would free this share gets new bases.
 const MAX_DELETED_SHARE: f64 = 0.25;
 /// Checkpoint tables are merged early once their deletions would free this share of the store: without client writes,
@@ -48,9 +51,22 @@ impl MergeConditions {
         self.used_bytes as f64 / (self.used_bytes + self.usage.free_bytes).max(1) as f64
     }
 
+    /// Interpolates between `values`, which belong to [`USED_SHARES`].
+    fn interpolate_values(&self, values: [f64; 4]) -> f64 {
+        let used_share = self.compute_used_share();
+        let index = USED_SHARES[1..3].partition_point(|share| *share <= used_share);
+        let progress = (used_share - USED_SHARES[index]) / (USED_SHARES[index + 1] - USED_SHARES[index]);
+        values[index] + progress.clamp(0.0, 1.0) * (values[index + 1] - values[index])
+    }
+
     fn compute_delta_limit(&self) -> f64 {
-        let progress = (self.compute_used_share() - FILLING_SHARES.0) / (FILLING_SHARES.1 - FILLING_SHARES.0);
-        DELTA_SHARES.0 + progress.clamp(0.0, 1.0) * (DELTA_SHARES.1 - DELTA_SHARES.0)
+        self.interpolate_values(DELTA_LIMITS)
+    }
+
+    /// Returns `table_count` over the number of checkpoint tables that starts their merge.
+    fn measure_checkpoint_backlog(&self, table_count: usize, config: &StoreConfig) -> f64 {
+        table_count as f64
+            / (config.checkpoint_table_count as f64 * self.interpolate_values(CHECKPOINT_FACTORS)).floor()
     }
 
     /// Returns the size of the data blocks at which a base ends.
@@ -90,7 +106,7 @@ pub fn measure_backlog<'a>(
     let delta_count = slices.clone().map(|slice| slice.get_deltas().len()).max().unwrap_or(0);
     let size_backlog = measure_delta_share(slices, config) / conditions.compute_delta_limit();
     MergeBacklog {
-        checkpoint_backlog: checkpoint_count as f64 / config.checkpoint_table_count as f64,
+        checkpoint_backlog: conditions.measure_checkpoint_backlog(checkpoint_count, config),
         slice_backlog: (delta_count as f64 / (config.max_delta_count + 1) as f64).max(size_backlog.min(1.75)),
         sorted_run_count: layouts.map(StoreLayout::count_sorted_runs).max().unwrap_or(0),
     }
@@ -182,7 +198,7 @@ impl Policy<'_> {
         let estimates = &layout.get_estimate().slices;
         let covered_numbers: BTreeSet<_> =
             estimates.iter().flat_map(|estimate| &estimate.all_tables.covered_table_numbers).copied().collect();
-        let count_urgency = tables.len() as f64 / self.config.checkpoint_table_count as f64;
+        let count_urgency = self.conditions.measure_checkpoint_backlog(tables.len(), self.config);
         let max_bytes = (MAX_FREE_SPACE_SHARE * self.conditions.usage.free_bytes as f64) as u64;
         let is_too_large = sum_data_bytes(tables) >= max_bytes.max(self.config.min_delta_bytes);
         [

@@ -209,7 +209,7 @@ fn test_reads_that_keep_failing_on_an_intact_table_stop_the_engine() {
 fn test_merge_that_meets_damage_reports_it_and_changes_no_read() {
     let (mut store, name) = create_single_table(6, 4_096);
     store.get_directory().corrupt_bytes(name, 0..1);
-    for _ in 0..10 {
+    for _ in 0..14 {
         let mut changes = WriteBuffer::default();
         changes.put(SPACES[0], &create_key(0), b"old");
         store.write_changes(&changes);

@@ -232,3 +232,15 @@ fn test_bases_are_compressed_once_the_tables_take_more_space_than_is_free() {
     // In the first case, other programs have filled the volume.
     assert!(measure_store(1 << 20, 1 << 30) > 4 * measure_store(3 << 30, 2 << 30));
 }
+
+#[test]
+fn test_ample_space_is_traded_for_fewer_merges() {
+    let [ample, half_full, full] = [0, 1 << 40, 9 << 40].map(|used_bytes| {
+        let mut store = create_store();
+        (store.conditions.used_bytes, store.config.compression) = (used_bytes, Compression::Never);
+        let mut rng = Rng::with_seed(0);
+        write_items(&mut store, (0..30_000).map(|_| rng.u32(..7_000)), Some(&[1; VALUE_BYTES]));
+        store.merged_bytes
+    });
+    assert!(ample < half_full * 4 / 5 && half_full < full * 9 / 10, "merged_bytes={:?}", [ample, half_full, full]);
+}

@@ -116,7 +116,7 @@ impl TestStore {
             cache: BlockCache::new(0),
             conditions: MergeConditions {
                 usage: DiskUsage { free_bytes: 1 << 40, total_bytes: 1 << 40 },
-                used_bytes: 0,
+                used_bytes: 1 << 40,
                 is_idle: false,
                 has_slice_merge: false,
             },

@@ -145,7 +145,7 @@ fn test_store_equals_a_map_at_every_merge_step() {
         for _ in 0..60 {
             store.write_checkpoint(&model.generate_changes());
             store.conditions.is_idle = model.rng.bool();
-            store.conditions.usage.free_bytes = [1 << 40, 1 << 40, 1 << 12, 0][model.rng.usize(..4)];
+            store.conditions.usage.free_bytes = [1 << 44, 1 << 40, 1 << 12, 0][model.rng.usize(..4)];
             for _ in 0..model.rng.u32(..max_step_count) {
                 let create_job = || {
                     let table = model
