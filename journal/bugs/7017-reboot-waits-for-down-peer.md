@@ -23,5 +23,8 @@ If a node gave its peers a nonce at an orderly shutdown, they could vouch for it
 
 [Bug 200](7200-awaited-node-is-in-no-map.md) removed another dead end of `remove-node`.
 
-**Tests.** In `crates/node/tests/cluster/reboots.rs`: `test_awaited_node_that_answers_without_its_replicas_can_be_removed`, and
-`test_group_serves_after_a_reboot_while_a_peer_is_down`, which is expected to fail.
+**Fixed for a clean stop, and given an exit otherwise.** [Entry 850](../decisions/850-resume-tokens.md) builds the second design, but only for a stop that will lose the restart marker, and adds `coppice admin trust-disk`.
+The wait after a power loss remains, for the reason above.
+
+**Tests.** In `crates/node/tests/cluster/reboots.rs`: `test_awaited_node_that_answers_without_its_replicas_can_be_removed`, `test_group_serves_after_a_reboot_while_a_peer_is_down` and
+`test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_trusted`. The second was expected to fail while its reboot was a power loss, which no design can pass. It now stops the node cleanly, and the third keeps the power loss.

@@ -41,6 +41,11 @@ Three one-shard nodes with `--memory 368MB` and 379 MB of items ran on tmpfs and
 
 The worst p99 of any second after the return was 7.4 ms with the new build. The old build ran beside a compiler, so its latencies and its 18 s are not comparable.
 
+A zone of two of six one-shard nodes was paused for 120 s under 3,000 requests/s, with 607 MB of items on a disk. The logs that its peers kept for it reached about 290 MB for each copy, memory overhead included.
+It received 170 MB from spill files, one snapshot of 13 MB, and the rest from memory. It was fully replicated after 11 s, and p99 was 10.2 ms in the first second and at most 7 ms afterwards, against 7.4 ms before the outage. This ran once, and verified.
+
+One of 12 nodes, which held 162 MB, was stopped with SIGTERM for 60 s under 1,000 requests/s. Its peers kept 24 MB of entries in all, in memory, and sent no snapshot. p99 stayed under 10 ms during its return.
+
 ## Left
 
 - Entries are durable for a lagging member only from the first checkpoint after their log began to spill. If the leader restarts before that, the member gets a snapshot, as it did before.
@@ -57,5 +62,7 @@ The worst p99 of any second after the return was 7.4 ms with the new build. The 
 
 The first version assumed that the base of the log in memory always lies within the spilled range. If the file that spans that base was unreadable, the remaining files began after it, and an assertion stopped the leader.
 One of 360 seeds showed that (351, on top of commit 3ae1edc6). The retained log now begins at the lower of the two bases. Seed 351 failed before that change and passes with it.
-`test_follower_recovers_after_the_loss_of_any_one_spill_file` first passed without the fix, because no file followed the one that spans the base. It now takes a checkpoint, which spills the later entries, before it removes a file.
+`test_follower_recovers_after_the_loss_of_any_one_spill_file` first passed without the fix, because the next tick removed all remaining files. It now lets a new leader read the file, since that one retains its whole log at first.
 The planted bug is `retained-log-begins-at-its-first-spill-file`. The simulator's logs now get as little as 3 KB of memory, in place of 20 KB, so that more seeds spill.
+
+That showed a second bug, in one of 300 seeds. A follower counted as in sync only if it had reached the base of the log in memory, so one that was a few milliseconds behind a small log kept its group under-replicated. The spilled entries now count too.

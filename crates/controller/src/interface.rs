@@ -3,7 +3,8 @@
 use crate::AdminResult;
 use bytes::Bytes;
 use coppicedb_protocol::{
-    ClusterMap, ClusterSettings, GroupId, GroupLoad, GroupRequest, LogIndex, NodeId, NodeRecord, PeerAddress, Term,
+    ClusterMap, ClusterSettings, Effect, GroupId, GroupLoad, GroupRequest, LogIndex, NodeId, NodeRecord, PeerAddress,
+    SurvivorStatus, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -53,6 +54,8 @@ pub struct HostedReplica {
     pub checksum: Option<(LogIndex, u64)>,
     /// Whether a later checksum is in progress.
     pub is_hashing: bool,
+    /// Its suitability for a recovery of the group.
+    pub survivor: SurvivorStatus,
 }
 
 /// The space of a node's data disk. The shards of a process report equal shares of its capacity and free space. A
@@ -90,6 +93,9 @@ pub trait LocalNode {
     /// Returns the nodes that the node's replicas have as members of their groups.
     fn list_replica_peers(&self) -> BTreeSet<NodeId>;
 
+    /// Returns why the disk is known to be old or incomplete, if it is.
+    fn find_disk_objection(&self) -> Option<String>;
+
     /// Returns the space of the data disk.
     fn get_disk_space(&self) -> DiskSpace;
 }
@@ -116,6 +122,11 @@ pub enum AgentOutput {
     CreateGroup(GroupId),
     /// Makes every replica of a group that the node leads compute its checksum at one log index.
     StartChecksum(GroupId),
+    /// Lets the rejoining replicas go on without the members that have not answered, unless there is an objection.
+    TrustDisk,
+    /// Makes the replica the group's only voter, if its log still ends at `last_position`. It logs `controller_effect`,
+    /// or else the effect that makes a data group settle.
+    RecoverGroup { group_id: GroupId, last_position: (Term, LogIndex), controller_effect: Option<Effect> },
     /// Answers [`crate::Agent::handle_admin_request`].
     AdminResponse { request_id: u64, result: AdminResult },
 }

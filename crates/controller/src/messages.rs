@@ -4,8 +4,8 @@ use crate::agent::{ClusterSummary, Conflict};
 use crate::versioned_map::MapDelta;
 use crate::{DiskSpace, HostedReplica, LedGroup, RepairTimeouts, ThreadUsage};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, MapPosition, NodeId,
-    NodeRecord, PeerAddress, decode, encode,
+    CatalogRequest, CatalogResponse, Degradation, GroupId, GroupRequest, GroupResponse, LogIndex, MapPosition, NodeId,
+    NodeRecord, PeerAddress, Term, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, time::Duration};
@@ -207,6 +207,10 @@ pub(crate) enum Query {
     Remove(Vec<NodeId>),
     /// Answered by `Clock`.
     ReadClock,
+    /// Declares the disk current, if the receiver is still the process with this nonce. Answered by `Description`.
+    TrustDisk { process_nonce: u64 },
+    /// Restarts the group from the receiver's replica, if its log still ends there. Answered by `Description`.
+    RecoverGroup { group_id: GroupId, last_position: (Term, LogIndex) },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,4 +244,9 @@ pub(crate) struct NodeDescription {
     pub is_old_copy: bool,
     /// One of these must answer the node before it accepts the unknown nodes that contact it.
     pub awaited_known_nodes: Vec<NodeId>,
+    /// Differs between the starts of the node.
+    pub process_nonce: u64,
+    pub map_version: u64,
+    /// See [`crate::LocalNode::find_disk_objection`].
+    pub disk_objection: Option<String>,
 }

@@ -132,7 +132,22 @@ pub struct SharedOptions {
     pub freeze_routes: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum)]
+pub enum ResumeTokenMode {
+    /// If the restart marker will be lost: as process 1 of a container, or while systemd shuts the machine down
+    #[default]
+    Auto,
+    /// At every stop, as for a pod. Each restart then waits for one peer of each group
+    Always,
+    /// At no stop
+    Never,
+}
+
 impl SharedOptions {
+    pub fn get_runtime_directory(&self) -> PathBuf {
+        self.runtime_dir.clone().unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory)
+    }
+
     /// Returns the threads of each of `node_count` nodes on this machine.
     pub fn get_thread_count(&self, node_count: usize) -> u32 {
         self.threads.unwrap_or_else(|| ((count_cores() / node_count) as u32).clamp(1, MAX_THREAD_COUNT))
@@ -240,6 +255,9 @@ pub struct NodeOptions {
     /// cluster key, so its host must be trusted like a database server
     #[arg(long, env = "COPPICE_GATEWAY_ONLY", requires_if("true", "join"), value_parser = BoolishValueParser::new())]
     pub gateway_only: bool,
+    /// When SIGTERM gives peers resume tokens, with which the node serves after a reboot although another peer is down
+    #[arg(long, env = "COPPICE_RESUME_TOKENS", value_name = "WHEN", value_enum, default_value_t)]
+    pub resume_tokens: ResumeTokenMode,
     /// Serve the API over TLS, with a certificate that the node derives from the cluster key [default: on, unless
     /// --listen is a loopback address]
     #[arg(long, env = "COPPICE_TLS", value_parser = BoolishValueParser::new())]

@@ -46,6 +46,7 @@ impl LocalNode for LocalView<'_> {
                 is_stalled: self.stalls.is_stalled(group_id),
                 checksum: self.host.get_latest_checksum(group_id),
                 is_hashing: self.host.is_hashing(group_id),
+                survivor: self.host.describe_survivor(group_id)?,
             })
         };
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()
@@ -53,6 +54,10 @@ impl LocalNode for LocalView<'_> {
 
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
         self.host.list_replica_peers()
+    }
+
+    fn find_disk_objection(&self) -> Option<String> {
+        self.host.find_disk_objection().map(|objection| objection.to_string())
     }
 
     fn get_disk_space(&self) -> DiskSpace {
@@ -103,6 +108,11 @@ impl Node {
                 }
                 AgentOutput::CreateGroup(group_id) => self.host.create_group(group_id),
                 AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),
+                AgentOutput::TrustDisk => drop(self.host.trust_disk()),
+                AgentOutput::RecoverGroup { group_id, last_position, controller_effect } => {
+                    let effect = controller_effect.unwrap_or_else(coppicedb_partition::build_recovery_effect);
+                    self.host.recover_group(group_id, last_position, vec![effect]);
+                }
                 AgentOutput::AdminResponse { request_id, result } => self.admin_responses.push((request_id, result)),
             }
         }

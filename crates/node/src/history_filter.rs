@@ -43,6 +43,9 @@ impl Node {
             _ => self.agent.is_known_by_map(node_id) || self.has_same_history(history) || self.is_known_node(node_id),
         };
         if !is_admitted {
+            if let Message::Replica(message) = message {
+                self.host.notify_abandoned_member(node_id, message);
+            }
             self.pull_maps_for_sender(node_id);
         }
         is_admitted

@@ -197,8 +197,15 @@ impl Node {
     pub fn is_shutdown_complete(&self) -> bool {
         let has_waited = |timeout| self.shutdown_started_at.is_some_and(|started_at| self.now - started_at >= timeout);
         self.host.is_shutdown_finished()
+            && self.host.are_resume_tokens_delivered()
             && (self.router.get_call_count() <= self.call_origins.len() || has_waited(SHUTDOWN_COMMIT_TIMEOUT))
             && (!self.agent.is_announcing_stop(self.now) || has_waited(STOP_ANNOUNCEMENT_TIMEOUT))
+    }
+
+    /// See [`ReplicaHost::issue_resume_tokens`]. Call it once every shard of the process has completed its shutdown,
+    /// which can need these replicas. [`Self::is_shutdown_complete`] then also waits for the delivery.
+    pub fn issue_resume_tokens(&mut self) {
+        self.host.issue_resume_tokens();
     }
 
     /// Processes the queued inputs and the timers, and appends the results to `output`. `now` must be read after the

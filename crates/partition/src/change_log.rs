@@ -16,6 +16,9 @@ use std::{collections::BTreeSet, time::Duration};
 const MAX_UNSAVED_BYTES: u64 = 1 << 20;
 /// A log that was archived within this time is kept on a full disk, because the next round frees it.
 const ARCHIVING_TIMEOUT: Duration = Duration::from_secs(30);
+/// A recovered log skips this far, and so passes every position that its lost replicas can have reported.
+const MAX_LOST_BYTES: u64 = 1 << 44;
+const MAX_LOST_GAP_COUNT: u64 = 1 << 20;
 /// Loaded items can take this fraction of the log's limit. The rest is for clients' writes.
 const LOAD_SHARE_DIVISOR: u64 = 4;
 
@@ -156,6 +159,17 @@ impl ChangeLog {
         state.freed_bytes = state.end.logged_bytes;
         delete_bundles(store, Timestamp(u64::MAX - 1));
         self.save(store);
+    }
+
+    /// Drops the records of a group that has lost the end of its log, so that the backup reports a gap.
+    pub fn record_lost_changes(&mut self, store: &mut dyn GroupStore) {
+        if self.state.is_logging {
+            self.state.end.gap_count += MAX_LOST_GAP_COUNT;
+            self.state.end.logged_bytes += MAX_LOST_BYTES;
+            self.state.freed_bytes = self.state.end.logged_bytes;
+            delete_bundles(store, Timestamp(u64::MAX - 1));
+            self.save(store);
+        }
     }
 
     /// Appends the change of `key` to `result`.

@@ -3,7 +3,8 @@
 use crate::group::Group;
 use crate::inspection::{find_in_doubt_attempts, inspect_group, measure_leaves};
 use crate::migration::{
-    MAX_STEPS_PER_TURN, MigrationDestination, MigrationSource, SuspensionEvent, handle_step_result,
+    MAX_STEPS_PER_TURN, MigrationDestination, MigrationSource, Settlement, SuspensionEvent, handle_step_result,
+    read_finished_recovery,
 };
 use crate::operations::{Operation, Scheduler};
 use crate::retention::RecordIndexSize;
@@ -12,8 +13,8 @@ use crate::tables::TableDropper;
 use crate::timer::{BACKGROUND_STEP_INTERVAL, PeriodicTimer};
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, FeedBacklog, GroupCommand, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult,
-    LeaderContext, MAX_CLEANUP_DELAY, MonotonicTime, RequestId,
+    AttemptId, FeedBacklog, GroupCommand, GroupError, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult,
+    LeaderContext, MAX_CLEANUP_DELAY, MonotonicTime, RecoveryProgress, RequestId, encode,
 };
 use std::time::Duration;
 
@@ -25,6 +26,8 @@ const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
 /// Hosts the partitions of one replica group while this node leads it.
 pub struct PartitionLeader {
     group: Group,
+    /// Present while the group is settling after a recovery. No other component runs meanwhile.
+    settlement: Option<Settlement>,
     scheduler: Scheduler,
     reshaper: Reshaper,
     table_dropper: TableDropper,
@@ -34,14 +37,15 @@ pub struct PartitionLeader {
 }
 
 impl PartitionLeader {
-    pub(crate) fn new(group: Group, now: MonotonicTime) -> Self {
+    pub(crate) fn new(context: &mut LeaderContext<'_>, mut group: Group) -> Self {
         Self {
+            settlement: Settlement::load(context, &mut group),
             scheduler: Scheduler::new(&group.config),
             group,
             reshaper: Reshaper::default(),
             table_dropper: TableDropper::default(),
             maintenance_timer: PeriodicTimer::default(),
-            suspended_until: now,
+            suspended_until: context.now,
         }
     }
 
@@ -58,7 +62,7 @@ impl PartitionLeader {
 
     /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.
     pub fn list_owned_ranges(&self) -> Vec<KeyRange> {
-        self.group.tree.leaves.iter().map(|(range, _)| range.clone()).collect()
+        self.group.tree.leaves.iter().filter(|_| self.settlement.is_none()).map(|(range, _)| range.clone()).collect()
     }
 
     /// Returns the age of the oldest unresolved intent, including the time before elections and migrations.
@@ -160,6 +164,7 @@ impl PartitionLeader {
             GroupCommand::MoveBytes { destination, size_bytes } => {
                 MigrationSource::new(&mut self.group).move_bytes(context, destination, size_bytes)
             }
+            GroupCommand::ReadRecovery => unreachable!("that command has another response"),
         }
     }
 }
@@ -173,6 +178,19 @@ impl GroupLeader for PartitionLeader {
         deadline: MonotonicTime,
     ) {
         match request {
+            GroupRequest::Command(GroupCommand::ReadRecovery) => {
+                let progress = match &self.settlement {
+                    Some(settlement) => RecoveryProgress::Settling(settlement.list_awaited_groups(context)),
+                    None => read_finished_recovery(context.store),
+                };
+                context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(&progress))));
+            }
+            GroupRequest::Internal(payload) => {
+                if MigrationDestination::new(&mut self.group).handle_request(context, request_id, &payload) {
+                    self.scheduler.retry_waiters_in(context, &mut self.group, &KeyRange::ALL);
+                }
+            }
+            _ if self.settlement.is_some() => context.reply_now(request_id, Err(GroupError::NotReady)),
             GroupRequest::Command(command) => {
                 let result = self.execute_command(context, command);
                 context.reply_now(request_id, Ok(GroupResponse::Command(result)));
@@ -195,9 +213,6 @@ impl GroupLeader for PartitionLeader {
                     self.scheduler.get_retried_writes().list_calls(context.store, elapsed_ms, &table_ids, cursor);
                 context.reply_durably(request_id, Ok(page));
             }
-            GroupRequest::Internal(payload) => {
-                MigrationDestination::new(&mut self.group).handle_request(context, request_id, &payload)
-            }
             request => {
                 let operation =
                     Operation::new(request, deadline, context.now, self.group.intents.locks.get_next_ordinal());
@@ -208,6 +223,9 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult) {
+        if let Some(settlement) = &mut self.settlement {
+            return settlement.handle_call_result(call_id, result);
+        }
         if let Some(activation) = handle_step_result(context, &mut self.group, call_id, result) {
             if let Some(range) = &activation.redirected_range {
                 self.scheduler.retry_waiters_in(context, &mut self.group, range);
@@ -226,6 +244,10 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
+        self.settlement.take_if(|settlement| settlement.run_round(context, &mut self.group));
+        if self.settlement.is_some() {
+            return;
+        }
         self.scheduler.handle_timeouts(context, &mut self.group);
         self.scheduler.resume_paused_scan(context, &mut self.group);
         // A call starts with a full batch only while the group changes its members or its leader.
@@ -250,6 +272,9 @@ impl GroupLeader for PartitionLeader {
     }
 
     fn get_next_tick(&self) -> MonotonicTime {
+        if let Some(settlement) = &self.settlement {
+            return settlement.get_next_round();
+        }
         if self.scheduler.has_runnable_waiter() {
             return self.suspended_until;
         }

@@ -90,6 +90,6 @@ impl PartitionLoader {
         tree.load_counts(context.store);
         let intents = intents.into_intents(context);
         let group = Group::load(context, group_id, config, tree, intents);
-        LoadProgress::Ready(Box::new(PartitionLeader::new(group, context.now)))
+        LoadProgress::Ready(Box::new(PartitionLeader::new(context, group)))
     }
 }

@@ -280,6 +280,10 @@ impl Tree {
         self.remove_departures(store, &range);
     }
 
+    pub(crate) fn iterate_departure_routes(&self) -> impl Iterator<Item = Route> {
+        self.departures.iter().map(build_route)
+    }
+
     pub(crate) fn list_departures(&self) -> impl Iterator<Item = &KeyRange> {
         self.departures.iter().map(|entry| entry.0)
     }

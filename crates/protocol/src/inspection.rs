@@ -16,6 +16,8 @@ pub enum GroupCommand {
     MoveLoad(LoadPlan),
     /// Migrates leaves of the leader's choice that together hold about `size_bytes`.
     MoveBytes { destination: GroupId, size_bytes: u64 },
+    /// Changes nothing. Answered by an encoded [`crate::RecoveryProgress`] in [`crate::GroupResponse::Internal`].
+    ReadRecovery,
 }
 
 /// How a group divides load among other groups. See [`compute_load`] for the unit.

@@ -7,6 +7,9 @@ use crate::{ClusterMap, GroupId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// A recovery of the controller skips this many versions, which only its lost members may know to be in use.
+pub const RECOVERY_VERSION_GAP: u64 = 1_000_000;
+
 /// A version of the map in one history.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapPosition {
@@ -110,7 +113,10 @@ impl ClusterMap {
     pub fn is_superseded_by(&self, position: MapPosition, controller_members: &[NodeId]) -> bool {
         let is_missing = |id: &&NodeId| !self.nodes.contains_key(id) || self.is_node_removed(**id);
         let missing_count = controller_members.iter().filter(is_missing).count();
+        // A controller that was recovered from one survivor has one member too, and its lost members can return.
+        let is_recovered_since = self.version > position.version + RECOVERY_VERSION_GAP / 2;
         self.get_controller_members().len() == 1
+            && !is_recovered_since
             && self.epochs.contradicts_position(position)
             && missing_count > 0
             && 2 * missing_count >= controller_members.len()

@@ -18,7 +18,8 @@ pub struct ReplicaConfig {
     pub max_batch_bytes: usize,
     /// While a group has this many uncommitted entries, further writes accumulate in its open batch.
     pub max_uncommitted_entries: u64,
-    /// The size of a group's unapplied writes above which it reports a backlog.
+    /// The size of a group's unapplied writes above which it reports a backlog. A node whose write buffer is at its
+    /// limit also accepts this much for the groups that need it.
     pub max_uncommitted_bytes: usize,
     /// The memory of all groups' log entries above which the oldest are spilled to the disk, or else dropped.
     pub log_memory_bytes: usize,

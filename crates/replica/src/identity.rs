@@ -9,6 +9,14 @@ use serde::{Deserialize, Serialize};
 const NONCE_BITS: u32 = 24;
 const NONCE_MASK: u32 = (1 << NONCE_BITS) - 1;
 
+/// Elections never exhaust the terms of one era.
+const TERMS_PER_ERA: Term = 1 << 32;
+
+/// Returns a term above any that an absent member can have reached by elections since `term`.
+pub(crate) fn compute_next_era_term(term: Term) -> Term {
+    (term / TERMS_PER_ERA + 1) * TERMS_PER_ERA
+}
+
 /// A Raft id: the node id in the upper 40 bits and a random nonce in the lower 24.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);

@@ -26,7 +26,7 @@ mod status;
 
 pub use checksum::ChecksumState;
 pub use config::ReplicaConfig;
-pub use host::{ReplicaEvent, ReplicaHost};
+pub use host::{DiskObjection, ReplicaEvent, ReplicaHost};
 pub use identity::ReplicaId;
 pub use leadership::{BarrierToken, CommitCondition, ConditionState, LeaderStore, TermConfirmation};
 pub use message::ReplicaMessage;

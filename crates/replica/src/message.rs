@@ -37,7 +37,7 @@ pub struct ReplicaMessage {
 impl ReplicaMessage {
     /// Returns whether the message only asks for a report.
     pub fn is_query(&self) -> bool {
-        matches!(self.body, Body::Query { .. })
+        matches!(self.body, Body::Query(_))
     }
 }
 
@@ -55,10 +55,7 @@ pub(crate) enum Body {
         term: Term,
         round: u64,
     },
-    /// Asks for the [`Report`] of the addressed replica, or else of any replica of the group on its node.
-    Query {
-        nonce: u64,
-    },
+    Query(Box<Query>),
     QueryResponse {
         nonce: u64,
         report: Option<Box<Report>>,
@@ -66,7 +63,17 @@ pub(crate) enum Body {
         truncation_floor: Option<LogPosition>,
         /// What the sender's node has of an unfinished snapshot.
         staged_copy: Option<Box<StagedCopy>>,
+        /// The query has spent its resume token, so the receiver's disk is current.
+        is_token_spent: bool,
     },
+    /// The sender has made its last promise, under the configuration at `configuration_index`.
+    ResumeToken {
+        value: u64,
+        configuration_index: LogIndex,
+    },
+    ResumeTokenResponse,
+    /// An operator has made the group go on without the receiver, and it has reached this state since.
+    Abandoned(Box<CommittedState>),
     NoSuchReplica,
     SnapshotChunk(Box<SnapshotChunk>),
     SnapshotResponse {
@@ -81,7 +88,35 @@ pub(crate) enum Body {
     },
 }
 
+/// Asks for the [`Report`] of the addressed replica, or else of any replica of the group on its node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Query {
+    pub nonce: u64,
+    /// The value of the token that the sender's disk has given to the receiver.
+    pub resume_token: Option<u64>,
+    /// The members that the sender does not wait for, on an operator's word. The receiver fences them before it answers.
+    pub absent_ids: Vec<ReplicaId>,
+}
+
 impl Body {
+    pub fn create_query(nonce: u64) -> Self {
+        Self::Query(Box::new(Query { nonce, ..Query::default() }))
+    }
+
+    /// Returns whether the receiver would take its own committed entries for a part of the sender's history. Votes and
+    /// responses assume nothing of the kind.
+    pub fn assumes_matching_history(&self) -> bool {
+        match self {
+            Self::Raft { body, .. } => {
+                matches!(body, RaftBody::Append { .. } | RaftBody::Heartbeat { .. } | RaftBody::TimeoutNow)
+            }
+            body => matches!(
+                body,
+                Self::Confirm { .. } | Self::SnapshotChunk(_) | Self::RepairRequest(_) | Self::RepairChunk(_)
+            ),
+        }
+    }
+
     pub fn has_configuration(&self) -> bool {
         match self {
             Self::Raft { body: RaftBody::Append { entries, .. }, .. } => {
@@ -108,6 +143,8 @@ pub(crate) enum RaftBody {
         commit_index: LogIndex,
         matched_index: LogIndex,
         compactable_index: LogIndex,
+        /// The receiver has reported a window, and no entry commits without such a voter.
+        is_needed: bool,
     },
     HeartbeatResponse {
         /// The sender is a suitable leader, except possibly for `is_full`.
@@ -118,6 +155,8 @@ pub(crate) enum RaftBody {
         is_full: bool,
         /// The sender's storage has no capacity for bulk writes.
         is_busy: bool,
+        /// Set while the sender's write buffer is at its limit: the uncommitted bytes that a leader which needs it may have.
+        window_bytes: Option<u32>,
     },
     Vote {
         kind: VoteKind,
@@ -241,9 +280,13 @@ impl RaftBody {
                 index: message.index,
                 rejection_hint: message.reject.then_some(LogPosition { index: message.reject_hint, ..position }),
             },
-            MessageType::MsgHeartbeatResponse => {
-                Self::HeartbeatResponse { can_lead: false, is_intact: false, is_full: false, is_busy: false }
-            }
+            MessageType::MsgHeartbeatResponse => Self::HeartbeatResponse {
+                can_lead: false,
+                is_intact: false,
+                is_full: false,
+                is_busy: false,
+                window_bytes: None,
+            },
             MessageType::MsgRequestPreVote => create_vote(VoteKind::PreVote),
             MessageType::MsgRequestVote if message.context == CAMPAIGN_TRANSFER => create_vote(VoteKind::Transfer),
             MessageType::MsgRequestVote => create_vote(VoteKind::Election),

@@ -79,6 +79,8 @@ pub struct ReplicaStatistics {
     pub finished_repair_count: u64,
     /// Rejoins that its replicas finished.
     pub finished_rejoin_count: u64,
+    /// Those of them that a resume token ended.
+    pub resumed_replica_count: u64,
     /// Times that a peer knew of a newer copy of the data directory.
     pub superseded_count: u64,
     /// Memory of log entries at the last tick.

@@ -32,6 +32,7 @@ pub(crate) enum Fault {
     BlockLinks,
     CrashProcess,
     RestartProcess,
+    RebootCleanly,
     ChangeShardCount,
     CutPower,
     CutHostPower,
@@ -48,6 +49,8 @@ pub(crate) enum Fault {
     EraseDisk,
     EraseHost,
     RestoreOldDisk,
+    RestoreStoppedDisk,
+    TrustRebootedDisk,
     RunDiskCopy,
     CorruptLog,
     LoseStore,
@@ -60,13 +63,14 @@ pub(crate) enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 34] = [
         Self::ResetConnections,
         Self::DelayLinks,
         Self::StallLinks,
         Self::BlockLinks,
         Self::CrashProcess,
         Self::RestartProcess,
+        Self::RebootCleanly,
         Self::ChangeShardCount,
         Self::CutPower,
         Self::CutHostPower,
@@ -83,6 +87,8 @@ impl Fault {
         Self::EraseDisk,
         Self::EraseHost,
         Self::RestoreOldDisk,
+        Self::RestoreStoppedDisk,
+        Self::TrustRebootedDisk,
         Self::RunDiskCopy,
         Self::CorruptLog,
         Self::LoseStore,
@@ -109,6 +115,8 @@ impl Fault {
             Self::EraseDisk
                 | Self::EraseHost
                 | Self::RestoreOldDisk
+                | Self::RestoreStoppedDisk
+                | Self::TrustRebootedDisk
                 | Self::RunDiskCopy
                 | Self::CorruptLog
                 | Self::LoseStore
@@ -195,6 +203,12 @@ impl Injection {
                 simulation.sleep_randomly(10.0..1e3).await;
                 self.stop_machines(&[machine], Termination::Crash).await;
             }
+            Fault::RebootCleanly => {
+                let termination = self.issue_resume_tokens().await;
+                self.stop_machines(&[machine], termination).await;
+            }
+            Fault::RestoreStoppedDisk => self.restore_stopped_disk().await,
+            Fault::TrustRebootedDisk => self.trust_rebooted_disk().await,
             Fault::ChangeShardCount => {
                 simulation.get_world().machines[machine].shard_count =
                     self.rng.u8(1..=simulation.profile.max_shard_count);
@@ -312,6 +326,46 @@ impl Injection {
             self.simulation.get_world().start_process(machine);
             self.simulation.sleep_randomly(0.1..500.0).await;
         }
+    }
+
+    /// Returns how the process is to end. Some of these stops keep their restart marker after all.
+    async fn issue_resume_tokens(&mut self) -> Termination {
+        for input in [Input::Shutdown, Input::IssueResumeTokens] {
+            self.simulation.get_world().push_input(self.machine, input);
+            self.simulation.sleep_randomly(5.0..500.0).await;
+        }
+        if self.rng.u8(..3) == 0 { Termination::Crash } else { Termination::PowerLoss }
+    }
+
+    /// Copies a disk that has resume tokens, lets the machine run, and then restores the copy.
+    async fn restore_stopped_disk(&mut self) {
+        let termination = self.issue_resume_tokens().await;
+        {
+            let mut world = self.simulation.get_world();
+            world.stop_process(self.machine, termination);
+            let machine = &mut world.machines[self.machine];
+            machine.backup = Some(machine.disk.create_image());
+            world.start_process(self.machine);
+        }
+        self.simulation.sleep_randomly(10.0..2e3).await;
+        self.damage_disk(Fault::RestoreOldDisk).await;
+    }
+
+    /// Cuts the power while a peer is unreachable. The operator's word is true, because no other fault replaces a disk.
+    async fn trust_rebooted_disk(&mut self) {
+        let isolation_end = self.isolate_other_machine(self.duration + Duration::from_secs(3));
+        self.duration /= 4;
+        self.stop_machines(&[self.machine], Termination::PowerLoss).await;
+        let node_id = self.simulation.get_world().machines[self.machine].node_id;
+        if let Some(node_id) = node_id
+            && let Some(AdminResponse::Message(confirmation)) =
+                self.simulation.send_admin_request_to(self.machine, AdminRequest::TrustDisk { node_id }).await
+            && confirmation.message.contains("is trusted")
+        {
+            self.simulation.count_branch("disk trusted");
+        }
+        self.simulation.sleep_until(isolation_end).await;
+        self.simulation.wait_until_replicated(None).await;
     }
 
     /// Half of the outages outlast the replacement timeout, so that repairs begin.

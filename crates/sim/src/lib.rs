@@ -9,6 +9,7 @@ mod client;
 mod faults;
 mod feeds;
 mod latent_damage;
+mod lost_groups;
 mod old_copies;
 mod operator;
 mod partial_partition;
@@ -26,4 +27,4 @@ mod world;
 
 pub use campaign::{CampaignReport, run_campaign};
 pub use scale::{ScaleOptions, run_scale};
-pub use simulation::{Counters, FIRST_OLD_COPY_SEED, SeedReport, run_seed};
+pub use simulation::{Counters, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, SeedReport, run_seed};

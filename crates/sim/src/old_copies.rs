@@ -154,7 +154,7 @@ impl Simulation {
     }
 
     /// Runs `workloads` during `faults` and until the operator has emptied the abandoned machines, and verifies them.
-    async fn run_workloads(&self, workloads: &Workloads, faults: impl Future<Output = Result<()>>) -> Result<()> {
+    pub async fn run_workloads(&self, workloads: &Workloads, faults: impl Future<Output = Result<()>>) -> Result<()> {
         self.get_world().fault_phase_end = Duration::MAX;
         let recovery = async {
             faults.await?;
@@ -191,7 +191,7 @@ impl Simulation {
     }
 
     /// Blocks the links between `machines` and all others for `duration`, and returns the end of that time.
-    fn isolate_machines(&self, machines: &[MachineIndex], duration: Duration) -> Duration {
+    pub fn isolate_machines(&self, machines: &[MachineIndex], duration: Duration) -> Duration {
         let mut world = self.get_world();
         let end = world.now + duration;
         for other in (0..world.machines.len()).filter(|other| !machines.contains(other)) {

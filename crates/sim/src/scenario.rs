@@ -134,7 +134,7 @@ impl Simulation {
         }
     }
 
-    async fn monitor_ownership(&self) -> Result<()> {
+    pub async fn monitor_ownership(&self) -> Result<()> {
         while self.is_fault_phase() {
             self.get_world().check_ownership()?;
             self.get_world().check_sizes()?;

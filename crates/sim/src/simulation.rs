@@ -14,6 +14,7 @@ use futures::executor::{LocalPool, LocalSpawner};
 use futures::future::{Either, RemoteHandle, select};
 use futures::task::LocalSpawnExt;
 
+use crate::lost_groups::run_lost_group_simulation;
 use crate::old_copies::run_old_copy_simulation;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::run_scenario;
@@ -35,10 +36,15 @@ pub struct SeedReport {
 
 /// From this seed on, old copies of disks give the cluster a second history.
 pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
+/// From this seed on, groups lose their quorum permanently, and are recovered.
+pub const FIRST_LOST_GROUP_SEED: u64 = 2_000_000_000;
 
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed);
+    if seed >= FIRST_LOST_GROUP_SEED {
+        return run_lost_group_simulation(rng);
+    }
     if seed >= FIRST_OLD_COPY_SEED {
         return run_old_copy_simulation(rng);
     }

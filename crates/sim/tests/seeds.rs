@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use coppicedb_sim::{CampaignReport, FIRST_OLD_COPY_SEED, run_campaign, run_seed};
+use coppicedb_sim::{CampaignReport, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, run_campaign, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -12,10 +12,12 @@ const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
 const OLD_COPY_SEED_COUNT: u64 = 60;
+const LOST_GROUP_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
     "call id reused",
     "damage detected",
+    "disk trusted",
     "earlier call with a canceled token answered",
     "consistent index read",
     "consistent local index read",
@@ -75,6 +77,14 @@ fn test_old_copy_seeds_pass() {
     let counters = run_seeds(FIRST_OLD_COPY_SEED..FIRST_OLD_COPY_SEED + OLD_COPY_SEED_COUNT).counters;
     for name in ["all disks rolled back", "cluster restarted after its copy", "one-node copy took a write"] {
         assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_lost_group_seeds_pass() {
+    let counters = run_seeds(FIRST_LOST_GROUP_SEED..FIRST_LOST_GROUP_SEED + LOST_GROUP_SEED_COUNT).counters;
+    for name in ["group recovered", "survivor has an old disk", "write lost by a recovery"] {
+        assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
     }
 }
 

@@ -32,7 +32,9 @@ pub enum GapCause {
 impl fmt::Display for GapCause {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::DroppedChanges => "a group dropped changes that exceeded its limit or its disk",
+            Self::DroppedChanges => {
+                "a group dropped changes that exceeded its limit or its disk, or was recovered from one replica"
+            }
             Self::UnrecordedTimes => "the cluster was unavailable, or its clocks were set ahead",
         })
     }

@@ -3,6 +3,8 @@
 pub mod blocked_moves;
 pub(crate) mod history_conflicts;
 pub(crate) mod inspection;
+pub(crate) mod loss_report;
+pub(crate) mod lost_groups;
 mod outline;
 pub(crate) mod processes;
 pub(crate) mod removal;

@@ -48,8 +48,8 @@ pub(crate) fn describe_removal(
     if dependent_group_count > 0 {
         message += &format!(
             "; WARNING: {dependent_group_count} groups need a removed node for their majority, because too few of their \
-             other replicas answer, so keep its data and start it again, or copy what is left to a new cluster with \
-             `coppice salvage`"
+             other replicas answer, so keep its data and start it again; if that data is lost, run `coppice admin \
+             recover-group`, or copy what is left to a new cluster with `coppice salvage`"
         );
     }
     if !unconfirmed_addresses.is_empty() {

@@ -1,6 +1,6 @@
 //! Admin requests and their responses. Their JSON forms are the admin API and the `--json` output of the CLI.
 
-use crate::BlockedMove;
+use crate::{BlockedMove, GroupRecovery};
 use coppicedb_protocol::{Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -49,6 +49,19 @@ pub enum AdminRequest {
     CancelDrain { node_id: NodeId },
     /// Declares a down node permanently lost. It needs no quorum. Answered by `Message`.
     RemoveNode { node_id: NodeId },
+    /// Declares the disk of a rebooted node current, so that it stops waiting for peers that are down. It needs no
+    /// quorum. Answered by `Message`.
+    TrustDisk { node_id: NodeId },
+    /// Restarts the groups that have lost their quorum to removed nodes, from their surviving replicas. `group_ids` is
+    /// empty, or names all of them. A group that it names and that serves only gives the report of its last recovery.
+    /// It needs no quorum. Answered by `GroupRecovery`.
+    RecoverGroups {
+        #[serde(default)]
+        group_ids: BTreeSet<GroupId>,
+        /// Otherwise the request is refused with a description of what it would do.
+        #[serde(default)]
+        accepts_data_loss: bool,
+    },
     /// Changes how long repairs wait for a node that is down. Answered by `Message`, which states all timeouts.
     SetRepairTimeouts(RepairTimeouts),
     /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
@@ -125,6 +138,7 @@ pub enum AdminResponse {
     Activity(Activity),
     TableSize(TableSize),
     ReplicaCheck(ReplicaCheck),
+    GroupRecovery(GroupRecovery),
     Time(AgreedTime),
 }
 

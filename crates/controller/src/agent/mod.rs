@@ -7,6 +7,7 @@ mod admission;
 mod bootstrap;
 mod clocks;
 mod gossip;
+mod group_recovery;
 mod health;
 mod history_conflicts;
 mod known_nodes;
@@ -17,6 +18,7 @@ mod reporting;
 mod split_brain;
 mod stale_restore_guard;
 mod tasks;
+mod trust_disk;
 
 pub(crate) use clocks::ClockReading;
 
@@ -39,6 +41,8 @@ use std::sync::Arc;
 pub struct Agent {
     config: AgentConfig,
     rng: fastrand::Rng,
+    /// Differs between the starts of the node.
+    process_nonce: u64,
     copy: map_copy::MapCopy,
     /// See [`Self::is_known_by_map`].
     known_node_ids: FxHashSet<NodeId>,
@@ -85,6 +89,7 @@ impl Agent {
             step_filter: clocks::StepFilter::new((config.read_unix_seconds)(), now),
             config,
             rng,
+            process_nonce: seed,
             copy: stored.unwrap_or_default(),
             known_node_ids: FxHashSet::default(),
             has_replicas: has_controller_replica,
@@ -289,8 +294,17 @@ impl Agent {
                         Some(self.describe_node(now, node))
                     }
                     Query::ReadClock => Some(self.read_clock(now)),
-                    Query::Remove(_) if kind == PeerKind::UnknownDataNode && self.is_data_node() => None,
-                    Query::Remove(_) if kind != PeerKind::Known && !has_same_history => None,
+                    // The other queries are an operator's decisions, which hold only in their own history.
+                    _ if kind == PeerKind::UnknownDataNode && self.is_data_node() => None,
+                    _ if kind != PeerKind::Known && !has_same_history => None,
+                    Query::RecoverGroup { group_id, last_position } => {
+                        self.recover_local_group(group_id, last_position);
+                        Some(self.describe_node(now, node))
+                    }
+                    Query::TrustDisk { process_nonce } => {
+                        self.outputs.extend((process_nonce == self.process_nonce).then_some(AgentOutput::TrustDisk));
+                        Some(self.describe_node(now, node))
+                    }
                     Query::Remove(node_ids) => {
                         self.remove_nodes(now, node_ids, address.clone(), call_id);
                         None
@@ -318,6 +332,10 @@ impl Agent {
             groups: if is_old_copy { Vec::new() } else { node.list_led_groups() },
             replicas: if is_old_copy { Vec::new() } else { node.list_replicas() },
             is_old_copy,
+            process_nonce: self.process_nonce,
+            map_version: self.get_map().version,
+            disk_objection: (node.find_disk_objection())
+                .or_else(|| is_old_copy.then(|| "it is a copy from before the cluster grew".into())),
             awaited_known_nodes: self.list_awaited_known_nodes(now),
             degradation: self.config.node.degradation,
         })

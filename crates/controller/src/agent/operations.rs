@@ -3,7 +3,9 @@
 use super::Agent;
 use super::bootstrap::Discovery;
 use super::clocks::ClockReadings;
+use super::group_recovery::RecoveryRun;
 use super::tasks::{Reply, Target};
+use super::trust_disk::DiskTrust;
 use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
 use crate::admin::removal::{count_dependent_groups, describe_removal, is_awaited, is_awaited_without_replica};
@@ -27,7 +29,7 @@ const MAX_BUCKET_COUNT: u32 = 4_096;
 const LOCAL_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const CHECKSUM_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-type Descriptions = BTreeMap<NodeId, NodeDescription>;
+pub(super) type Descriptions = BTreeMap<NodeId, NodeDescription>;
 
 /// The state of an admin request, into which the replies of a round are collected.
 pub(super) enum Operation {
@@ -66,6 +68,8 @@ pub(super) enum Operation {
     CompareChecksums(ChecksumRun, Descriptions),
     AwaitChecksums(ChecksumRun),
     ReadClocks(ClockReadings),
+    TrustDisk(DiskTrust),
+    RecoverGroups(Box<RecoveryRun>),
 }
 
 pub(super) enum Step {
@@ -74,14 +78,18 @@ pub(super) enum Step {
     Done(AdminResponse),
 }
 
-type StepResult = Result<Step, AdminError>;
+pub(super) type StepResult = Result<Step, AdminError>;
 
 impl Operation {
     pub fn add_reply(&mut self, target: &Target, reply: Reply) {
         match (self, target, reply) {
             (Self::Discover(discovery), _, reply) => discovery.add_reply(target, reply),
+            (Self::RecoverGroups(run), _, reply) => run.add_reply(target, reply),
             (
-                Self::Status(descriptions) | Self::Probe { descriptions, .. } | Self::CompareChecksums(_, descriptions),
+                Self::Status(descriptions)
+                | Self::Probe { descriptions, .. }
+                | Self::CompareChecksums(_, descriptions)
+                | Self::TrustDisk(DiskTrust { descriptions: Some(descriptions), .. }),
                 _,
                 Reply::Node(Answer::Description(description)),
             ) => drop(descriptions.insert(description.node_id, description)),
@@ -102,7 +110,7 @@ impl Operation {
     }
 }
 
-fn confirm_change(message: String) -> StepResult {
+pub(super) fn confirm_change(message: String) -> StepResult {
     Ok(Step::Done(AdminResponse::Message(Confirmation { message })))
 }
 
@@ -162,7 +170,7 @@ impl Agent {
         request.get_table_name().filter(|name| self.find_table(name).is_err())
     }
 
-    fn find_shards(&self, node_id: NodeId) -> Result<Vec<&NodeRecord>, AdminError> {
+    pub(super) fn find_shards(&self, node_id: NodeId) -> Result<Vec<&NodeRecord>, AdminError> {
         let shards: Vec<_> = iterate_shards(self.get_map(), node_id).collect();
         if shards.is_empty() {
             return Err(AdminError::NotFound(format!("node_id={node_id} is not in the cluster")));
@@ -180,7 +188,7 @@ impl Agent {
         addresses
     }
 
-    fn query_members(&self, operation: Operation, query: Query) -> StepResult {
+    pub(super) fn query_members(&self, operation: Operation, query: Query) -> StepResult {
         let addresses = self.list_member_addresses(&[]).into_iter();
         Ok(Step::Call(operation, addresses.map(|address| Target::Node(address, query.clone())).collect()))
     }
@@ -316,6 +324,10 @@ impl Agent {
             AdminRequest::RemoveNode { node_id } => {
                 self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
             }
+            AdminRequest::TrustDisk { node_id } => self.start_disk_trust(now, node_id),
+            AdminRequest::RecoverGroups { group_ids, accepts_data_loss } => {
+                self.advance_recovery(now, RecoveryRun::new(now, group_ids, accepts_data_loss))
+            }
             AdminRequest::Time => Ok(Step::Call(Operation::ReadClocks(ClockReadings::new()), self.choose_clocks())),
             AdminRequest::CheckReplicas => {
                 self.advance_operation(now, Operation::AwaitChecksums(ChecksumRun::new(now)))
@@ -401,6 +413,8 @@ impl Agent {
                     None => Step::Wait(Operation::AwaitChecksums(run), now),
                 })
             }
+            Operation::RecoverGroups(run) => self.advance_recovery(now, run),
+            Operation::TrustDisk(trust) => self.advance_disk_trust(now, trust),
             Operation::ReadClocks(readings) => Ok(Step::Done(AdminResponse::Time(self.agree_on_time(now, readings)?))),
             Operation::AwaitChecksums(mut run) => {
                 let query = Query::StartChecksums(std::mem::take(&mut run.due_groups));

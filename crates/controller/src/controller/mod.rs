@@ -26,6 +26,7 @@ use coppicedb_protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
+pub(crate) use state::build_recovery_effect;
 use std::{collections::VecDeque, time::Duration};
 
 /// The longest delay of the reply to a watch or a deletion.
@@ -66,8 +67,7 @@ impl Controller {
     /// Reads the controller's state. The first leader finds an empty store, and takes the map of its bootstrapping
     /// node.
     pub fn load(context: &mut LeaderContext<'_>) -> Self {
-        let mut state = MapState::load(context.store, context.map);
-        state.start_epoch(context);
+        let state = MapState::start_leadership(context);
         Self {
             deletion_times: state.get_map().deleted_tables.keys().map(|&table_id| (context.now, table_id)).collect(),
             observations: Observations {

@@ -8,7 +8,7 @@ use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, Record, RecordKey, Versi
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{
     AbsenceTimeouts, ClusterMap, Column, Effect, GroupId, GroupRecord, GroupStore, LeaderContext, NodeId, NodeRecord,
-    NodeState, TableRecord, decode_stored, encode,
+    NodeState, RECOVERY_VERSION_GAP, TableRecord, decode_stored, encode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,6 +19,10 @@ const HEADER_COLUMN: Column = Column(0);
 const HEADER_KEY: Key = Key::from_short_slice(b"header");
 /// Each record and tombstone with its version.
 const RECORD_COLUMN: Column = Column(1);
+/// A second key of that column, which holds the nodes' newest map from a recovery of the group until its next leader.
+const RECOVERED_MAP_KEY: Key = Key::from_short_slice(b"recovered");
+/// A recovery skips this many table ids and group ids, which only the lost nodes may know to be in use.
+const MAX_LOST_ID_COUNT: u32 = 1_000;
 const MAX_EPOCH_COUNT: usize = 64;
 
 pub(super) struct MapState {
@@ -46,6 +50,36 @@ fn read_written_map(store: &mut dyn GroupStore) -> Option<(VersionedMap, GroupId
     Some((written, next_group_id))
 }
 
+/// Returns the effect that makes the next leader continue from the whole map `delta`, unless it has a later version.
+pub(crate) fn build_recovery_effect(delta: &MapDelta) -> Effect {
+    Effect::Put { column: HEADER_COLUMN, key: RECOVERED_MAP_KEY, value: encode(delta) }
+}
+
+/// Replaces the stored map if the survivor of a recovery has missed versions. Returns whether there was a recovery.
+fn store_recovered_map(store: &mut dyn GroupStore) -> bool {
+    let Some(record) = store.get(HEADER_COLUMN, &RECOVERED_MAP_KEY) else { return false };
+    store.write(Effect::Delete { column: HEADER_COLUMN, key: RECOVERED_MAP_KEY });
+    let delta: MapDelta = decode_stored(&record);
+    let mut recovered = VersionedMap::default();
+    recovered.apply_delta(delta.clone());
+    let (stored, next_group_id) = read_written_map(store).unwrap_or_default();
+    if !stored.get_map().descends_from(recovered.get_map().get_position()) {
+        store.write(Effect::DeleteRange { column: RECORD_COLUMN, range: KeyRange::ALL });
+        delta.records.iter().for_each(|entry| write_record(store, entry));
+        let next_group_id = recovered.get_map().groups.keys().map(|id| GroupId(id.0 + 1)).fold(next_group_id, Ord::max);
+        store.write(Effect::Put {
+            column: HEADER_COLUMN,
+            key: HEADER_KEY,
+            value: encode(&(delta.header, next_group_id)),
+        });
+    }
+    true
+}
+
+fn write_record(store: &mut dyn GroupStore, entry: &(u64, Record)) {
+    store.write(Effect::Put { column: RECORD_COLUMN, key: encode_key(&entry.1.get_key()), value: encode(entry) });
+}
+
 impl super::Controller {
     /// Returns the map in the controller's `store`, or `None` if it is empty. Writes nothing.
     pub fn read_stored_map(store: &mut dyn GroupStore) -> Option<Arc<ClusterMap>> {
@@ -54,8 +88,31 @@ impl super::Controller {
 }
 
 impl MapState {
-    /// Reads the store. An empty store starts from `bootstrap_map`.
-    pub fn load(store: &mut dyn GroupStore, bootstrap_map: &ClusterMap) -> Self {
+    /// Reads the store, and writes the first version of a new leader.
+    pub fn start_leadership(context: &mut LeaderContext<'_>) -> Self {
+        let is_recovered = store_recovered_map(context.store);
+        let mut state = Self::load(context.store, context.map);
+        state.start_epoch(context);
+        if is_recovered {
+            state.skip_lost_numbers(context);
+        }
+        state
+    }
+
+    /// The skipped versions belong to the new epoch, so a map that has one of them is found to have another history.
+    fn skip_lost_numbers(&mut self, context: &mut LeaderContext<'_>) {
+        self.next_group_id.0 += MAX_LOST_ID_COUNT;
+        self.map.next_table_id.0 += MAX_LOST_ID_COUNT;
+        self.map.version += RECOVERY_VERSION_GAP;
+        // A data group serves under no map with a lower drop version than one that it has seen.
+        self.map.drop_version = self.map.version + 1;
+        self.table_changes = TableChangeLog::new(self.map.drop_version);
+        self.put_record(Record::ReplicaCount(self.map.replica_count));
+        self.write_version(context);
+    }
+
+    /// An empty store starts from `bootstrap_map`.
+    fn load(store: &mut dyn GroupStore, bootstrap_map: &ClusterMap) -> Self {
         let Some((written, next_group_id)) = read_written_map(store) else {
             let written = VersionedMap::default();
             let map = ClusterMap { version: BOOTSTRAP_VERSION, ..bootstrap_map.clone() };
@@ -99,8 +156,7 @@ impl MapState {
         !self.pending_keys.is_empty()
     }
 
-    /// Writes the first version of a new leader.
-    pub fn start_epoch(&mut self, context: &mut LeaderContext<'_>) {
+    fn start_epoch(&mut self, context: &mut LeaderContext<'_>) {
         if let Some(&oldest_version) = self.map.epochs.0.keys().nth_back(MAX_EPOCH_COUNT - 1) {
             self.put_record(Record::Epoch(oldest_version, None));
         }
@@ -126,13 +182,7 @@ impl MapState {
         }
         self.map.version += 1;
         let change = self.written.build_change(&self.map, std::mem::take(&mut self.pending_keys).into_iter());
-        for entry in &change.records {
-            store.write(Effect::Put {
-                column: RECORD_COLUMN,
-                key: encode_key(&entry.1.get_key()),
-                value: encode(entry),
-            });
-        }
+        change.records.iter().for_each(|entry| write_record(store, entry));
         for key in self.written.apply_delta(change) {
             store.write(Effect::Delete { column: RECORD_COLUMN, key: encode_key(&key) });
         }

@@ -126,6 +126,7 @@ impl LocalNode for NodeView<'_> {
             awaited_nodes: Vec::new(),
             is_stalled: false,
             is_hashing: false,
+            survivor: Default::default(),
             checksum: Some((group.checksum_index, u64::from(group.damaged_node == Some(self.node_id)))),
         };
         self.groups.iter().filter(|(_, group)| group.voters.contains(&self.node_id)).map(describe).collect()
@@ -134,6 +135,10 @@ impl LocalNode for NodeView<'_> {
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
         let groups = self.groups.values().filter(|group| group.voters.contains(&self.node_id));
         groups.flat_map(|group| group.voters.clone()).collect()
+    }
+
+    fn find_disk_objection(&self) -> Option<String> {
+        None
     }
 
     fn get_disk_space(&self) -> DiskSpace {
@@ -480,7 +485,7 @@ impl Cluster {
                     let group = Group { voters: vec![node_id], ..Group::default() };
                     assert!(self.groups.insert(group_id, group).is_none(), "group_id={group_id} was created twice");
                 }
-                AgentOutput::SuspectPath(_) => {}
+                AgentOutput::SuspectPath(_) | AgentOutput::TrustDisk | AgentOutput::RecoverGroup { .. } => {}
                 AgentOutput::StartChecksum(group_id) => self.groups.get_mut(&group_id).unwrap().checksum_index += 1,
                 AgentOutput::AdminResponse { request_id, result } => {
                     drop(self.admin_results.insert(request_id, result))

@@ -61,6 +61,28 @@ pub enum AdminCommand {
         /// Id of the node, from `coppice status`
         node_id: u64,
     },
+    /// Declare that a rebooted node has its current disk, so that it stops waiting for peers that are down
+    ///
+    /// If the disk is in fact an old copy, acknowledged writes can be lost, transactions can be half applied, and a key
+    /// range can get two owners. The peers that are down get whole new copies when they return.
+    #[command(after_help = "Example:\n  coppice admin trust-disk 812736451029")]
+    TrustDisk {
+        /// Id of the rebooted node, from `coppice status`
+        node_id: u64,
+    },
+    /// Restart the groups that have permanently lost two of their three replicas, and list what they may have lost
+    ///
+    /// Run remove-node for the lost nodes first, and make sure that they never start again with their data. Without
+    /// --accept-data-loss, it only says what it would do. For a group that serves again, it repeats the list.
+    #[command(after_help = "Example:\n  coppice admin recover-group --accept-data-loss")]
+    RecoverGroup {
+        /// Ids of the groups, from `coppice status` [default: all that are lost]
+        #[arg(value_name = "GROUP_ID")]
+        group_ids: Vec<u32>,
+        /// Give up the acknowledged writes that the surviving replicas lack
+        #[arg(long, env = "COPPICE_ACCEPT_DATA_LOSS")]
+        accept_data_loss: bool,
+    },
     /// Set how long a down node keeps its replicas before they are rebuilt elsewhere; prints all three timeouts
     #[command(after_help = "Example:\n  coppice admin set-repair-timeouts --clean-stop-timeout 1200")]
     SetRepairTimeouts {
@@ -112,6 +134,12 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         AdminCommand::DrainNode { node_id, cancel: false } => AdminRequest::DrainNode { node_id: NodeId(node_id) },
         AdminCommand::DrainNode { node_id, cancel: true } => AdminRequest::CancelDrain { node_id: NodeId(node_id) },
         AdminCommand::RemoveNode { node_id } => AdminRequest::RemoveNode { node_id: NodeId(node_id) },
+        AdminCommand::TrustDisk { node_id } => AdminRequest::TrustDisk { node_id: NodeId(node_id) },
+        AdminCommand::RecoverGroup { group_ids, accept_data_loss } => {
+            let group_ids = group_ids.into_iter().map(GroupId).collect();
+            let request = AdminRequest::RecoverGroups { group_ids, accepts_data_loss: accept_data_loss };
+            return print_response(options, &request, report::format_group_recovery).map(drop);
+        }
         AdminCommand::SetRepairTimeouts { failure_timeout, clean_stop_timeout, zone_outage_timeout } => {
             AdminRequest::SetRepairTimeouts(RepairTimeouts {
                 failure_seconds: failure_timeout,

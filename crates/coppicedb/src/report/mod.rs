@@ -1,12 +1,14 @@
 //! Admin responses as human-readable text. Keys that users wrote are escaped, so they cannot control a terminal.
 
 mod backup;
+mod group_recovery;
 mod tree;
 
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
 use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, IndexStatus, KeyRate, NodeStatus, ReplicaCheck};
 use coppicedb_protocol::{GroupId, NodeId, NodeState};
+pub use group_recovery::format_group_recovery;
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -196,7 +198,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     } else if status.unavailable_group_count > 0 && !can_removal_restore_service(status) {
         text += &format!(
             "WARNING: requests fail for the keys of {}. A group needs a majority of its replicas, so start the nodes that \
-             are down with their data; removing or emptying them restores no quorum. If their data is lost, see `coppice salvage --help`.\n",
+             are down with their data; removing or emptying them restores no quorum. If their data is lost, see `coppice admin recover-group --help` and `coppice salvage --help`.\n",
             format_count(status.unavailable_group_count, "unavailable group", "unavailable groups")
         );
     }
@@ -204,7 +206,8 @@ pub fn format_status(status: &ClusterStatus) -> String {
         text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
     }
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
-        text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`.\n";
+        text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`. If a rebooted \
+                 node certainly has its current disk, `coppice admin trust-disk ID` ends its wait.\n";
     }
     text
 }

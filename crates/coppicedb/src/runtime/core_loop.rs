@@ -147,6 +147,10 @@ impl CoreLoop {
                 self.shutdown_reply = Some(reply);
                 node.begin_shutdown();
             }
+            CoreInput::IssueResumeTokens(reply) => {
+                self.shutdown_reply = Some(reply);
+                node.issue_resume_tokens();
+            }
         }
     }
 

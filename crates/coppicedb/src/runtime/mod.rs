@@ -28,6 +28,7 @@ mod mailbox;
 mod memory;
 mod metrics;
 mod previous_address;
+mod resume_tokens;
 mod routes;
 mod shard_directories;
 mod shard_thread;
@@ -206,7 +207,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             tokio::spawn(keys::reload_credentials(store));
         }
         tokio::select! {
-            result = serve_until_signal(acceptor, &shared, terminate, interrupt) => result,
+            result = serve_until_signal(acceptor, &shared, options, terminate, interrupt) => result,
             error = advertised_address::monitor_address(&address_check, &addresses.advertise) => Err(error),
             Some(error) = failures.recv() => {
                 Err(error).context("the node failed; started again, it recovers from its log or its peers")
@@ -222,9 +223,8 @@ fn open_storages(
     memory_bytes: u64,
     budget: &Arc<DiskBudget>,
 ) -> Result<Vec<Opened>> {
-    let runtime_directory = options.shared.runtime_dir.clone();
-    let runtime_directory = runtime_directory.unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory);
     let engine_kind = if options.shared.native_store { EngineKind::Native } else { EngineKind::RocksDb };
+    let runtime_directory = options.shared.get_runtime_directory();
     let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
@@ -258,6 +258,7 @@ async fn start_shards(mut threads: Vec<ShardThread>) -> Result<StartedShard> {
 async fn serve_until_signal(
     acceptor: Acceptor,
     shared: &SharedState,
+    options: &NodeOptions,
     mut terminate: Signal,
     mut interrupt: Signal,
 ) -> Result<()> {
@@ -275,6 +276,7 @@ async fn serve_until_signal(
         if timeout(HANDOFF_TIMEOUT, shared.call_shards(shared.get_shard_count(), CoreInput::Shutdown)).await.is_err() {
             tracing::warn!(timeout = ?HANDOFF_TIMEOUT, "stopping before leadership was handed off");
         }
+        resume_tokens::issue_tokens_if_needed(shared, options).await;
     }
     Ok(())
 }

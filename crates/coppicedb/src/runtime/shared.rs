@@ -49,6 +49,8 @@ pub enum CoreInput {
     Storage(StorageEvent),
     /// Hands off leadership, and then replies.
     Shutdown(oneshot::Sender<()>),
+    /// Follows `Shutdown`. Gives the resume tokens to their holders, and then replies.
+    IssueResumeTokens(oneshot::Sender<()>),
 }
 
 /// The state of one thread that serves HTTP. The alignment keeps it off its neighbours' cache lines.

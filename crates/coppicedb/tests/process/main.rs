@@ -17,6 +17,7 @@ mod gateway_only;
 mod harness;
 mod health;
 mod live_copies;
+mod lost_quorum;
 mod lost_tables;
 mod pages;
 mod partial_partition;

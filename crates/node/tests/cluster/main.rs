@@ -15,6 +15,7 @@ mod heat;
 mod histories;
 mod known_issues;
 mod loaded_intents;
+mod lost_groups;
 mod lost_ledger;
 mod memory;
 mod other_clusters;

@@ -2,6 +2,7 @@
 
 use crate::harness::*;
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
+use coppicedb_node::Node;
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -134,17 +135,41 @@ fn test_awaited_node_that_no_stored_map_has_can_be_removed() {
     cluster.poll_until(|cluster| cluster.get_node(0).get_map().is_node_removed(node_id));
 }
 
-#[test]
-#[should_panic(expected = "known issue 17")]
-fn test_group_serves_after_a_reboot_while_a_peer_is_down() {
+/// Returns a cluster with one item, whose node 2 is down.
+fn create_cluster_with_down_node() -> (Cluster, Table) {
     let mut cluster = Cluster::bootstrap_cluster(3, 2, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..1, 1);
     cluster.crash_node(2);
+    (cluster, table)
+}
+
+#[test]
+fn test_group_serves_after_a_reboot_while_a_peer_is_down() {
+    let (mut cluster, table) = create_cluster_with_down_node();
+    for index in [1, 0] {
+        cluster.advance_time(2 * SECOND);
+        for begin_step in [Node::begin_shutdown, Node::issue_resume_tokens] {
+            begin_step(cluster.get_node(index));
+            cluster.poll_until(|cluster| cluster.get_node(index).is_shutdown_complete());
+        }
+        reboot_node(&mut cluster, index);
+        table.assert_values(&mut cluster, 1 - index, 0..1, 1);
+    }
+}
+
+#[test]
+fn test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_trusted() {
+    let (mut cluster, table) = create_cluster_with_down_node();
+    let request = AdminRequest::TrustDisk { node_id: cluster.get_node(1).get_node_id() };
     reboot_node(&mut cluster, 1);
     cluster.advance_time(60 * SECOND);
-    let result = read_item(&mut cluster, &table, 0);
-    assert!(result.is_ok(), "known issue 17: result={result:?}");
+    assert!(read_item(&mut cluster, &table, 0).is_err());
+    cluster.execute_admin_request(0, request).unwrap();
+    table.assert_values(&mut cluster, 0, 0..1, 1);
+    cluster.start_node(2);
+    cluster.wait_for_replication();
+    table.assert_values(&mut cluster, 2, 0..1, 1);
 }
 
 /// A copy from before the growth would serve the old value, because it sees the same as after a reboot.

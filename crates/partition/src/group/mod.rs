@@ -14,7 +14,7 @@ use crate::config::PartitionConfig;
 use crate::feed::Feeds;
 use crate::intents::Intents;
 use crate::migrated_ranges::MigratedRanges;
-use crate::migration::Migrations;
+use crate::migration::{Migrations, is_settling};
 use crate::retention::RetainedRecords;
 use crate::shape::SizeSplitter;
 use crate::state::GroupState;
@@ -36,6 +36,8 @@ pub(crate) struct Group {
     pub(crate) size_splitter: SizeSplitter,
     pub(crate) migrations: Migrations,
     pub(crate) change_log: ChangeLog,
+    /// The group was restarted from a survivor, and `tree` may have ranges that belong to other groups.
+    pub(crate) is_settling: bool,
     pub(crate) migrated_ranges: MigratedRanges,
     pub(crate) feeds: Feeds,
 }
@@ -49,7 +51,10 @@ impl Group {
         tree: Tree,
         intents: Intents,
     ) -> Self {
-        tree.publish_missing_routes(context);
+        let is_settling = is_settling(context.store);
+        if !is_settling {
+            tree.publish_missing_routes(context);
+        }
         let change_log = ChangeLog::load(context.store, config.max_change_log_bytes);
         Self {
             id,
@@ -63,6 +68,7 @@ impl Group {
             migrations: Migrations::load(context.store, context.now),
             migrated_ranges: MigratedRanges::load(context.store, change_log.get_version8_migrated_ranges()),
             change_log,
+            is_settling,
             feeds: Feeds::load(context.store),
             config,
         }

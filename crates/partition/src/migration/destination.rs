@@ -66,6 +66,7 @@ impl MigrationDestination<'_> {
             Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
             Step::Activate(handoff) => self.activate_range(context, id, handoff),
             Step::Discard => self.discard_range(context, id),
+            Step::Recovery(_) => unreachable!("the step of a recovery has another reply"),
         }
     }
 

@@ -1,14 +1,15 @@
 //! The requests that the two groups of a migration exchange. Each is idempotent and names its migration.
 
+use super::recovery::RecoveryStep;
 use crate::change_log::ArchiveSettings;
 use crate::feed::FeedHandoff;
 use crate::intents::IntentRecord;
-use crate::intents::clock::IntentTime;
+use crate::intents::clock::{IntentClock, IntentTime};
 use crate::retention::RecordBatch;
 use crate::tree::LeafRecord;
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::{GroupId, Term, Timestamp};
+use coppicedb_protocol::{GroupId, GroupRequest, MonotonicTime, Term, Timestamp, encode};
 use serde::{Deserialize, Serialize};
 
 /// Unique in the cluster, since only one leader of the source group has this term.
@@ -65,9 +66,15 @@ pub(super) enum Step {
     /// To the destination, in place of a chunk or a handoff (`None`) that may have arrived. The answer is that of the
     /// step itself, or [`Reply::Busy`] if it must be sent again.
     CheckReceived { chunk_sequence: Option<u64> },
+    /// From a group that is being recovered.
+    Recovery(RecoveryStep),
 }
 
 impl Step {
+    pub(super) fn build_request(&self, id: MigrationId, clock: IntentClock, now: MonotonicTime) -> GroupRequest {
+        GroupRequest::Internal(encode(&(id, self, clock.read_time(now))))
+    }
+
     /// Returns the small step that asks for the result of this one, if this one can be large.
     pub(super) fn create_check(&self) -> Option<Self> {
         match self {

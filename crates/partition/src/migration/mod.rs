@@ -13,12 +13,15 @@ mod copy;
 mod destination;
 mod messages;
 mod pacer;
+mod recovery;
 mod seal;
 mod selection;
 mod source;
 mod suspension;
 mod throttle;
 
+pub use recovery::build_recovery_effect;
+pub(crate) use recovery::{Settlement, is_settling, read_finished_recovery};
 pub(crate) use suspension::SuspensionEvent;
 
 use crate::change_log::ChangeLog;
@@ -36,12 +39,13 @@ use bytes::Bytes;
 use chunk_prefetch::ReceivedChunk;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    Barrier, GroupId, GroupRequest, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime,
-    RequestId, Timestamp, decode, encode,
+    Barrier, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, RequestId,
+    Timestamp, decode, encode,
 };
 use destination::Incoming;
 use messages::{MigrationId, Reply, Step};
 use pacer::Pacer;
+use recovery::RecoveryReply;
 use source::Outgoing;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -126,7 +130,7 @@ impl Migrations {
     ) {
         let call_id = self.issue_ordinal();
         self.calls.insert(call_id, id);
-        let request = GroupRequest::Internal(encode(&(id, step, clock.read_time(context.now))));
+        let request = step.build_request(id, clock, context.now);
         context.emit_durably(LeaderOutput::Call { call_id, group_id, request });
     }
 
@@ -235,19 +239,28 @@ impl<'a> MigrationDestination<'a> {
         Self { group }
     }
 
-    pub(crate) fn handle_request(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId, payload: &[u8]) {
+    /// Returns whether a sealed range may have returned, so that the caller must retry its waiters.
+    pub(crate) fn handle_request(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        request_id: RequestId,
+        payload: &[u8],
+    ) -> bool {
         let reply = match decode::<(MigrationId, Step, IntentTime)>(payload) {
+            Ok((id, Step::Recovery(step), _)) => {
+                let reply = self.group.execute_recovery_step(context, id, step);
+                context.reply_durably(request_id, Ok(GroupResponse::Internal(encode(&reply))));
+                return matches!(reply, RecoveryReply::Reverted);
+            }
+            Ok(_) if self.group.is_settling => Reply::Busy,
             Ok((id, step, sent_at)) => {
                 let source_clock = IntentClock::from_reading(sent_at, context.now);
                 if let Some(incoming) = self.group.migrations.incoming.get_mut(&id) {
                     incoming.observe_source_clock(source_clock);
                 }
                 if let Step::Stage(chunk) = step {
-                    return self.prefetch_or_stage_chunk(
-                        context,
-                        request_id,
-                        ReceivedChunk::new(id, chunk, source_clock),
-                    );
+                    self.prefetch_or_stage_chunk(context, request_id, ReceivedChunk::new(id, chunk, source_clock));
+                    return false;
                 }
                 self.execute_step(context, id, step, source_clock)
             }
@@ -257,6 +270,7 @@ impl<'a> MigrationDestination<'a> {
         let barrier = Barrier { needs_broadcast: true, ..Barrier::confirm_after(context.store.get_write_index()) };
         let result = Ok(GroupResponse::Internal(encode(&reply)));
         context.outputs.push((barrier, LeaderOutput::Reply { request_id, result }));
+        false
     }
 }
 

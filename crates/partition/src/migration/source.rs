@@ -231,8 +231,14 @@ impl MigrationSource<'_> {
     }
 
     pub(crate) fn abort_unsealed_migrations(&mut self, context: &mut LeaderContext<'_>) {
-        let unsealed =
-            self.migrations.outgoing.iter().filter(|(_, outgoing)| matches!(outgoing.phase, Phase::Copying(_)));
+        self.abort_migrations_to(context, |_| true);
+    }
+
+    /// Aborts the unsealed migrations whose destinations satisfy `predicate`.
+    pub(super) fn abort_migrations_to(&mut self, context: &mut LeaderContext<'_>, predicate: impl Fn(GroupId) -> bool) {
+        let is_selected =
+            |outgoing: &Outgoing| matches!(outgoing.phase, Phase::Copying(_)) && predicate(outgoing.destination);
+        let unsealed = self.migrations.outgoing.iter().filter(|(_, outgoing)| is_selected(outgoing));
         for (id, destination) in unsealed.map(|(&id, outgoing)| (id, outgoing.destination)).collect::<Vec<_>>() {
             self.abort_migration(context, id, destination);
         }

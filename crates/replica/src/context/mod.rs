@@ -5,6 +5,7 @@ mod cluster_view;
 mod disk_monitor;
 mod generations;
 mod outbox;
+mod quorum_allowance;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use self::cluster_view::ClusterView;
 use self::disk_monitor::DiskMonitor;
 pub(crate) use self::generations::Generations;
 use self::outbox::Outbox;
+use self::quorum_allowance::QuorumAllowance;
 use crate::identity::{Configuration, LogPosition, ReplicaId};
 use crate::message::{Body, Generation, Incarnation, ReplicaMessage};
 use crate::records::Record;
@@ -81,6 +83,10 @@ pub(crate) struct Context {
     /// The nodes that a peer's report has named as members of a group of this node.
     pub reported_nodes: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
+    /// The groups whose resume tokens the holders have not confirmed yet.
+    pub undelivered_tokens: BTreeSet<GroupId>,
+    /// See [`crate::ReplicaHost::trust_disk`].
+    pub fenced_replicas: BTreeSet<(GroupId, ReplicaId)>,
     /// See [`crate::ReplicaHost::set_entry_interval`].
     pub entry_interval: Duration,
 
@@ -93,6 +99,7 @@ pub(crate) struct Context {
     pub snapshot_budget_bytes: i64,
     pub optional_transfer_budget: u32,
     pub catch_up: CatchUpLimiter,
+    pub quorum_allowance: QuorumAllowance,
     backlog_budget_bytes: i64,
     disk: DiskMonitor,
 }
@@ -119,6 +126,8 @@ impl Context {
             can_accept_first_replica: true,
             reported_nodes: BTreeSet::new(),
             is_shutting_down: false,
+            undelivered_tokens: BTreeSet::new(),
+            fenced_replicas: BTreeSet::new(),
             entry_interval: Duration::ZERO,
             outbox: Outbox::default(),
             pending_syncs: VecDeque::new(),
@@ -128,6 +137,7 @@ impl Context {
             snapshot_budget_bytes: 0,
             optional_transfer_budget: 0,
             catch_up: CatchUpLimiter::default(),
+            quorum_allowance: QuorumAllowance::default(),
             backlog_budget_bytes: 0,
             disk: DiskMonitor::new(election_ticks),
         }
@@ -159,6 +169,9 @@ impl Context {
         required: LogSequence,
         member_generations: Box<[(NodeId, Generation)]>,
     ) {
+        if self.is_fenced(address.group_id, address.remote) && body.assumes_matching_history() {
+            return;
+        }
         let node_id = address.remote.get_node_id();
         let message = ReplicaMessage {
             group_id: address.group_id,
@@ -171,6 +184,10 @@ impl Context {
             body,
         };
         self.outbox.push_message(node_id, message, required, self.storage.get_synced_sequence());
+    }
+
+    pub fn is_fenced(&self, group_id: GroupId, id: ReplicaId) -> bool {
+        self.fenced_replicas.contains(&(group_id, id))
     }
 
     /// Sends `body` once every record so far is synced.
@@ -219,10 +236,17 @@ impl Context {
         is_admitted
     }
 
+    /// Like [`Self::admit_bytes`], for entries that it has refused although their commit needs this node.
+    pub fn admit_bytes_for_quorum(&mut self, size_bytes: usize) -> bool {
+        !self.is_log_stalled() && self.quorum_allowance.admit_bytes(size_bytes)
+    }
+
     pub fn handle_tick(&mut self) {
         self.storage.handle_tick();
         self.disk.handle_tick(&self.storage);
         self.catch_up.handle_tick();
+        let allowance_bytes = self.config.max_uncommitted_bytes as u64;
+        self.quorum_allowance.handle_tick(allowance_bytes, self.storage.is_buffer_limit_exceeded());
         let tick_bytes = self.config.snapshot_bytes_per_second as f64 * self.config.heartbeat_interval.as_secs_f64();
         self.snapshot_budget_bytes = self.snapshot_budget_bytes.min(0) + tick_bytes as i64;
         self.backlog_budget_bytes = BACKLOG_BYTES_PER_TICK;

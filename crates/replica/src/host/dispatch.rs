@@ -8,7 +8,7 @@ use super::ReplicaHost;
 use crate::ReplicaMessage;
 use crate::context::Address;
 use crate::identity::{CommittedState, ReplicaId};
-use crate::message::{Body, RaftBody, Report};
+use crate::message::{Body, Query, RaftBody, Report};
 use crate::records::Record;
 use crate::replica::{Replica, Verdict};
 
@@ -17,6 +17,9 @@ impl ReplicaHost {
     pub fn handle_message(&mut self, from: NodeId, message: ReplicaMessage) {
         if from == self.context.node_id {
             return;
+        }
+        if self.context.cluster.removed_nodes.contains(&from) {
+            self.notify_abandoned_member(from, &message);
         }
         let ReplicaMessage { group_id, sender_incarnation, receiver_incarnation, body, .. } = message;
         let local = ReplicaId::new(self.context.node_id, message.receiver_nonce);
@@ -37,7 +40,7 @@ impl ReplicaHost {
         let can_accept_snapshot = self.context.can_accept_first_replica || self.has_replicas();
         let is_current = receiver_incarnation == self.context.incarnation;
         match (body, self.replicas.touch_replica(group_id).filter(|replica| replica.core.id == local)) {
-            (Body::Query { nonce }, _) => self.answer_query(address, nonce),
+            (Body::Query(query), _) => self.answer_query(address, *query),
             // The sender retransmits the chunk sooner than it would repeat a refused transfer.
             (Body::SnapshotChunk(_), _) if !can_accept_snapshot => {}
             (Body::SnapshotChunk(chunk), _) => self.handle_snapshot_chunk(address, *chunk),
@@ -46,8 +49,10 @@ impl ReplicaHost {
                     Some(Verdict::Removed(proof)) => self.destroy_replica(group_id, proof),
                     Some(Verdict::DiskContradicted) => {
                         tracing::warn!(%group_id, leader = %from, "the disk lacks acknowledged entries; rejoining");
+                        self.mark_disk_outdated();
                         self.begin_node_rejoin();
                     }
+                    Some(Verdict::DiskOutdated) => self.mark_disk_outdated(),
                     None => {}
                 }
             }
@@ -65,8 +70,14 @@ impl ReplicaHost {
     }
 
     /// If the addressed replica is unknown, another one's report can still show the sender a newer configuration.
-    fn answer_query(&mut self, address: Address, nonce: u64) {
-        let Address { group_id, local, .. } = address;
+    fn answer_query(&mut self, address: Address, Query { nonce, resume_token, absent_ids }: Query) {
+        let Address { group_id, local, remote } = address;
+        // Two trusted disks that cannot reach each other must not leave this replica without a peer.
+        if !self.context.is_fenced(group_id, remote) {
+            self.fence_replicas(group_id, absent_ids);
+        }
+        let replica = self.replicas.touch_replica(group_id);
+        let is_token_spent = replica.is_some_and(|replica| replica.spend_resume_token(remote, nonce, resume_token));
         let report = match (self.node_state.find_tombstone(group_id, local), self.replicas.touch_replica(group_id)) {
             (Some(tombstone), _) => Some(tombstone.clone()),
             (None, Some(replica)) => Some(replica.prepare_report(&mut self.context)),
@@ -75,7 +86,8 @@ impl ReplicaHost {
         let truncation_floor = self.replicas.get_replica(group_id).and_then(Replica::get_truncation_floor);
         let report = report.map(Box::new);
         let staged_copy = self.describe_staged_copy(group_id).map(Box::new);
-        self.context.send_durably(address, Body::QueryResponse { nonce, report, truncation_floor, staged_copy });
+        let response = Body::QueryResponse { nonce, report, truncation_floor, staged_copy, is_token_spent };
+        self.context.send_durably(address, response);
     }
 
     /// Leaves a tombstone, which answers the rejoin of a member whose log still names this replica.

@@ -125,16 +125,19 @@ impl ReplicaHost {
     /// Returns whether this leader and `confirmation` are a quorum in the current term. If so, the barriers of the
     /// request that carried `confirmation` need no confirmation.
     pub fn is_confirmed_by(&self, group_id: GroupId, confirmation: TermConfirmation) -> bool {
-        let is_current =
-            confirmation.generation >= self.context.generations.get_peer(confirmation.replica_id.get_node_id());
+        let is_current = confirmation.generation
+            >= self.context.generations.get_peer(confirmation.replica_id.get_node_id())
+            && !self.context.is_fenced(group_id, confirmation.replica_id);
         let Some(replica) = self.replicas.get_replica(group_id).filter(|_| is_current) else { return false };
         replica.get_serving_leadership().is_some_and(|state| state.is_confirmed_by(&replica.core, confirmation))
     }
 
     /// Returns whether the group's unapplied writes exceed their limit, so that the node must shed client writes.
     pub fn is_backlogged(&self, group_id: GroupId) -> bool {
-        let limit_bytes = self.context.config.max_uncommitted_bytes;
-        self.get_leadership(group_id).is_some_and(|leadership| leadership.overlay.get_size_bytes() > limit_bytes)
+        let Some(replica) = self.replicas.get_replica(group_id) else { return false };
+        replica.get_serving_leadership().is_some_and(|leadership| {
+            leadership.overlay.get_size_bytes() > leadership.get_backlog_limit_bytes(&replica.core, &self.context)
+        })
     }
 
     /// Returns whether this node leads the group, and a commit would need a full disk, so that it must add no data.

@@ -3,6 +3,7 @@
 //! Invariant: a node has at most one replica of a group, and only this module's children create or destroy one.
 
 mod damage;
+mod disk_proofs;
 mod dispatch;
 mod generations;
 mod leader;
@@ -10,6 +11,7 @@ mod log_retention;
 mod oversized_copies;
 mod salvage;
 mod staging;
+mod survival;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -21,6 +23,7 @@ use coppicedb_protocol::{ClusterMap, GroupId, LogIndex, MonotonicTime, NodeId, e
 use coppicedb_storage::{CheckpointId, DamagedRange, LogSequence, Recovery, Storage};
 use rustc_hash::FxHashMap;
 
+pub use self::disk_proofs::DiskObjection;
 use self::staging::StagedSnapshot;
 use crate::context::Context;
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
@@ -138,7 +141,8 @@ impl ReplicaHost {
         host.load_partial_copies();
         host.load_spilled_logs();
         host.handle_damage();
-        if !is_current {
+        let has_resume_token = host.load_disk_proofs();
+        if !is_current || has_resume_token {
             host.begin_node_rejoin();
             host.context.storage.enable_marker();
         }
@@ -369,6 +373,7 @@ impl ReplicaHost {
             }
         }
         self.advance_staged_snapshots();
+        let finished_rejoin_count = self.context.statistics.finished_rejoin_count;
         for group_id in self.replicas.queue.drain(..) {
             let Some(replica) = self.replicas.by_group.get_mut(&group_id) else { continue };
             replica.is_queued = false;
@@ -378,6 +383,9 @@ impl ReplicaHost {
                 replica.timer = Some(deadline);
                 self.timers.push(Reverse((deadline, group_id)));
             }
+        }
+        if self.context.statistics.finished_rejoin_count > finished_rejoin_count {
+            self.store_resume_tokens();
         }
         if self.context.storage.needs_checkpoint() {
             self.begin_checkpoint();
@@ -442,6 +450,7 @@ impl ReplicaHost {
             self.shrink_logs(excess_bytes);
         }
         self.limit_spilled_logs();
+        self.clear_outdated_mark();
         self.expire_staged_snapshots();
     }
 

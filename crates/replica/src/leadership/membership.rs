@@ -50,8 +50,11 @@ impl Leadership {
         let is_incoming =
             |id| !current.is_voter(id) || current.exchange.is_some_and(|exchange| exchange.incoming == id);
 
-        let is_lost =
-            |id| context.cluster.is_removed(id) || self.find_member(id).is_some_and(|member| member.is_missing);
+        let is_lost = |id| {
+            context.cluster.is_removed(id)
+                || context.is_fenced(core.group_id, id)
+                || self.find_member(id).is_some_and(|member| member.is_missing)
+        };
         let useless_members = self
             .members
             .iter()

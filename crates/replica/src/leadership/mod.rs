@@ -9,6 +9,7 @@ mod delegation;
 mod fanout;
 mod membership;
 mod overlay;
+mod pacing;
 mod snapshot;
 mod snapshot_pacer;
 mod spilled_entries;
@@ -48,6 +49,8 @@ struct Member {
     is_full: bool,
     /// Its last heartbeat response showed no capacity for bulk writes.
     is_busy: bool,
+    /// The limit of uncommitted bytes in its last heartbeat response.
+    window_bytes: Option<u32>,
     /// Its node was far slower than its peers at the last tick.
     is_degraded: bool,
     /// It should get the open batch at once; see [`crate::ReplicaHost::prefer_follower`].
@@ -156,6 +159,7 @@ impl Leadership {
                     is_intact: false,
                     is_full: false,
                     is_busy: false,
+                    window_bytes: None,
                     is_degraded: false,
                     is_preferred: false,
                     eligible_ticks: None,
@@ -234,7 +238,8 @@ impl Leadership {
     pub fn observe_message(&mut self, core: &Core, from: ReplicaId, body: &RaftBody) {
         let Some(member) = self.find_member_mut(from) else { return };
         match *body {
-            RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy } => {
+            RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy, window_bytes } => {
+                member.window_bytes = window_bytes;
                 member.is_busy = is_busy;
                 member.is_intact = is_intact;
                 member.is_full = is_full;
@@ -279,8 +284,9 @@ impl Leadership {
         if has_restarted {
             // Its log can be shorter than the one that it acknowledged. A last heartbeat for its previous incarnation
             // tells it so, in case its restart marker was rolled back together with its disk.
-            send_heartbeat(core, context, member.id, 0);
-            reset_progress(core, member.id, core.raft.raft_log.last_index());
+            let id = member.id;
+            self.send_heartbeat(core, context, id, 0);
+            reset_progress(core, id, core.raft.raft_log.last_index());
         } else if let Some(progress) = core.raft.mut_prs().get_mut(member.id.0)
             && progress.state == ProgressState::Replicate
         {
@@ -302,8 +308,8 @@ impl Leadership {
             if member.silent_ticks > context.election_ticks / 2 {
                 member.mark_unreachable();
             }
-            send_heartbeat(core, context, member.id, compactable_index);
         }
+        self.members.iter().for_each(|member| self.send_heartbeat(core, context, member.id, compactable_index));
         self.tick_catch_up(core, context);
         self.send_entries(core, true);
         self.is_round_needed |= self.get_confirmed_round(core) < self.round;
@@ -311,6 +317,16 @@ impl Leadership {
         self.tick_transfer(context);
         self.tick_snapshots(core, context);
         compactable_index
+    }
+
+    fn send_heartbeat(&self, core: &Core, context: &mut Context, id: ReplicaId, compactable_index: LogIndex) {
+        let body = RaftBody::Heartbeat {
+            commit_index: core.raft.raft_log.committed,
+            matched_index: get_matched_index(core, id),
+            compactable_index,
+            is_needed: self.needs_paced_member(core, id),
+        };
+        context.send_message(core.get_address(id), Body::Raft { term: core.raft.term, body }, core.term_sequence);
     }
 
     /// Returns the index up to which no snapshot and no member needs entries that are still in memory or spilled.
@@ -413,13 +429,6 @@ fn append_entry(core: &mut Core, context: &mut Context, entry: raft::eraftpb::En
     let is_appended = core.raft.append_entry(&mut [entry]);
     assert!(is_appended, "Raft has no limit on uncommitted bytes");
     context.statistics.proposed_entry_count += 1;
-}
-
-fn send_heartbeat(core: &Core, context: &mut Context, id: ReplicaId, compactable_index: LogIndex) {
-    let commit_index = core.raft.raft_log.committed;
-    let matched_index = get_matched_index(core, id);
-    let body = RaftBody::Heartbeat { commit_index, matched_index, compactable_index };
-    context.send_message(core.get_address(id), Body::Raft { term: core.raft.term, body }, core.term_sequence);
 }
 
 fn get_matched_index(core: &Core, id: ReplicaId) -> LogIndex {

@@ -143,7 +143,7 @@ fn send_chunk(core: &Core, context: &mut Context, target: ReplicaId, chunk: Snap
 }
 
 fn send_probe(core: &Core, context: &mut Context, target: ReplicaId) {
-    context.send_message(core.get_address(target), Body::Query { nonce: 0 }, NO_RECORD);
+    context.send_message(core.get_address(target), Body::create_query(0), NO_RECORD);
 }
 
 impl SnapshotSender {

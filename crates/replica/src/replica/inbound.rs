@@ -17,6 +17,8 @@ pub(crate) enum Verdict {
     Removed(CommittedState),
     /// The disk lacks entries that this node acknowledged.
     DiskContradicted,
+    /// The same, found by a replica that is already rejoining.
+    DiskOutdated,
 }
 
 impl Replica {
@@ -30,10 +32,20 @@ impl Replica {
     ) -> Option<Verdict> {
         match body {
             Body::Raft { term, body } => return self.handle_raft_message(context, from, is_current, term, body),
-            Body::QueryResponse { nonce, report, truncation_floor, .. } if self.leadership.is_none() => {
+            Body::Abandoned(state) if self.is_abandoned(&state) => return Some(Verdict::Removed(*state)),
+            Body::QueryResponse { nonce, report, truncation_floor, is_token_spent, .. }
+                if self.leadership.is_none() =>
+            {
                 self.raise_truncation_floor(truncation_floor);
+                if is_token_spent {
+                    self.handle_spent_token(nonce);
+                }
                 return self.handle_report(context, from, nonce, report);
             }
+            Body::ResumeToken { value, configuration_index } if is_current => {
+                self.hold_resume_token(context, from, value, configuration_index);
+            }
+            Body::ResumeTokenResponse => _ = context.undelivered_tokens.remove(&self.core.group_id),
             Body::RepairRequest(request) => self.repair_sender.handle_request(from, *request),
             Body::RepairChunk(chunk) => self.repair_receiver.handle_chunk(&self.core, from, chunk),
             // This replica has voted in no later term, which is all that the leader needs to know.
@@ -61,23 +73,26 @@ impl Replica {
         // Raft takes a message of term 0 for a local command.
         let is_malformed = term == 0 || term == Term::MAX || from == self.core.id;
         let is_unsolicited = body.is_response() && !(is_current && self.core.get_configuration().contains(from));
+        let last = self.core.get_last_position();
         if self.is_rejoining() || is_malformed || is_unsolicited {
             // The sender can be the only member that a rejoining replica with an old configuration hears of.
             self.query_member(context, from);
-            return None;
+            let lacks_entries = matches!(body, RaftBody::Heartbeat { matched_index, .. } if matched_index > last.index);
+            return (lacks_entries && !is_malformed && term >= self.core.raft.term).then_some(Verdict::DiskOutdated);
         }
-        let last = self.core.get_last_position();
         let is_admitted = match &mut body {
             RaftBody::Append { entries, .. } => {
-                context.admit_bytes(entries.iter().map(|entry| entry.payload.len()).sum())
+                let size_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+                context.admit_bytes(size_bytes) || (self.is_needed && context.admit_bytes_for_quorum(size_bytes))
             }
             RaftBody::AppendResponse { index, .. } => *index <= last.index,
-            RaftBody::Heartbeat { matched_index, compactable_index, .. } => {
+            RaftBody::Heartbeat { matched_index, compactable_index, is_needed, .. } => {
                 if term >= self.core.raft.term {
                     if self.is_disk_contradicted(context, is_current, *matched_index) {
                         return Some(Verdict::DiskContradicted);
                     }
                     self.compactable_index = *compactable_index;
+                    self.is_needed = *is_needed;
                 }
                 if !is_current {
                     *matched_index = 0;

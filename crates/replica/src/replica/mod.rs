@@ -9,8 +9,11 @@ mod inbound;
 mod reconfiguration;
 mod rejoin;
 mod repair;
+mod resume;
 mod spill;
+mod survival;
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use coppicedb_protocol::{GroupId, LogIndex, MonotonicTime, NodeId};
@@ -20,6 +23,8 @@ use raft::{INVALID_ID, StateRole};
 
 pub(crate) use self::inbound::Verdict;
 use self::repair::{RepairReceiver, RepairSender};
+use self::resume::HeldToken;
+pub(crate) use self::resume::ResumeToken;
 use self::{election::Election, rejoin::Rejoin};
 use crate::checksum::Checksums;
 use crate::context::{Address, Context, NO_RECORD, PendingSync};
@@ -116,7 +121,11 @@ pub(crate) struct Replica {
     pub is_queued: bool,
     /// The earliest timer that the host holds for this replica.
     pub timer: Option<MonotonicTime>,
+    /// Present from a clean stop until the end of the next rejoin.
+    pub resume_token: Option<ResumeToken>,
 
+    /// The resume tokens of other members, by their nodes.
+    held_tokens: BTreeMap<NodeId, HeldToken>,
     election: Election,
     rejoin: Option<Rejoin>,
     repair_receiver: RepairReceiver,
@@ -128,6 +137,8 @@ pub(crate) struct Replica {
     reported_leader_id: u64,
     /// The index up to which no member needs log entries, as the leader last announced it.
     compactable_index: LogIndex,
+    /// The leader's last heartbeat said that it cannot commit without this replica, whose write buffer is at its limit.
+    is_needed: bool,
 }
 
 impl Replica {
@@ -174,6 +185,8 @@ impl Replica {
             has_freed_store: false,
             is_queued: false,
             timer: None,
+            resume_token: None,
+            held_tokens: BTreeMap::new(),
             election: Election::default(),
             rejoin: is_rejoining.then(|| Rejoin::new(context)),
             repair_receiver: RepairReceiver::default(),
@@ -183,6 +196,7 @@ impl Replica {
             logged_state: hard_state,
             reported_leader_id: INVALID_ID,
             compactable_index: 0,
+            is_needed: false,
         }
     }
 
@@ -249,7 +263,9 @@ impl Replica {
             let required = match &mut body {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,
-                RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy } => {
+                RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy, window_bytes } => {
+                    *window_bytes =
+                        context.storage.is_buffer_limit_exceeded().then(|| context.quorum_allowance.get_window_bytes());
                     *is_busy = context.storage.is_near_backlog() || context.storage.get_health().is_backlogged;
                     *is_full = context.storage.get_health().is_full;
                     *is_intact = self.core.is_durably_intact(context);
@@ -350,6 +366,9 @@ impl Replica {
             self.flush_raft(context);
         } else {
             self.tick_follower(context);
+            if self.is_needed {
+                context.quorum_allowance.count_group();
+            }
         }
         self.repair_receiver.handle_tick(context);
         self.compact_logs(context);

@@ -38,14 +38,20 @@ impl Configuration {
 }
 
 impl Core {
-    /// Switches to `configuration`, which must be a successor of the current one.
+    /// Switches to `configuration`, which is a successor of the current one, or the sole voter of a recovery.
     pub(super) fn switch_configuration(&mut self, configuration: Configuration) {
         if let Some(exchange) = self.get_configuration().exchange {
             self.end_exchange(exchange).expect(INVALID_CHANGE_MESSAGE);
         }
         let previous = self.get_configuration();
-        let changed_id = (previous.iterate_members().chain(configuration.iterate_members()))
-            .find(|&id| previous.get_membership(id) != configuration.get_membership(id));
+        let former_ids = previous.iterate_members().filter(|&id| !configuration.contains(id));
+        let mut changed_ids: Vec<_> = configuration.iterate_members().chain(former_ids).collect();
+        changed_ids.retain(|&id| previous.get_membership(id) != configuration.get_membership(id));
+        let changed_id = changed_ids.pop();
+        assert!(changed_ids.is_empty() || configuration.voters == [self.id], "{INVALID_CHANGE_MESSAGE}");
+        for id in changed_ids {
+            self.change_member(configuration.get_membership(id), id).expect(INVALID_CHANGE_MESSAGE);
+        }
         let mut change = ConfChangeV2::default();
         // The default change is ignored, whereas an empty list would leave a joint configuration.
         change
@@ -64,8 +70,13 @@ impl Core {
         let last_index = self.raft.raft_log.last_index();
         let (state, changes) = Changer::new(self.raft.prs()).leave_joint()?;
         self.raft.mut_prs().apply_conf(state, changes, last_index);
-        let promotion = build_change(ConfChangeType::AddNode, exchange.outgoing);
-        let (state, changes) = Changer::new(self.raft.prs()).simple(&[promotion])?;
+        self.change_member(ConfChangeType::AddNode, exchange.outgoing)
+    }
+
+    /// Takes an intermediate step, under which nothing commits.
+    fn change_member(&mut self, change_type: ConfChangeType, id: ReplicaId) -> raft::Result<()> {
+        let last_index = self.raft.raft_log.last_index();
+        let (state, changes) = Changer::new(self.raft.prs()).simple(&[build_change(change_type, id)])?;
         self.raft.mut_prs().apply_conf(state, changes, last_index);
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! fresh nonce. Any vote that it has forgotten was cast in a term that the candidate reports, and any committed entry
 //! that it has forgotten is in the log of another voter. It therefore never again votes in the highest reported term,
 //! or for a log behind a reported one.
+//!
+//! The exceptions are a replica whose [resume token](super::resume) is spent, and one that an operator vouches for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -13,15 +15,28 @@ use raft::INVALID_ID;
 
 use super::{Replica, Verdict};
 use crate::context::{Context, NO_RECORD};
-use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
-use crate::message::{Body, Report};
+use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId, compute_next_era_term};
+use crate::message::{Body, Query, Report};
 use crate::records::Record;
 
 /// A replica that is a quorum alone waits this many election timeouts, in which the nodes that have answered it can
 /// bring a cluster map with a newer placement.
 const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 
+/// What is known about the disk of a rejoining replica.
+enum Evidence {
+    /// Nothing, so every member must report.
+    Unknown,
+    /// This process has issued a resume token, so only a later one can end the rejoin.
+    TokenIssued,
+    /// The holder has spent the resume token, so the replica has forgotten nothing.
+    TokenSpent,
+    /// An operator has declared the disk current, while these members did not answer.
+    Trusted { absent_ids: Vec<ReplicaId> },
+}
+
 pub(super) struct Rejoin {
+    evidence: Evidence,
     nonce: u64,
     reports: BTreeMap<ReplicaId, Report>,
     /// Members that have reported, and nodes that have answered a query about any replica.
@@ -34,6 +49,7 @@ pub(super) struct Rejoin {
 impl Rejoin {
     pub fn new(context: &mut Context) -> Self {
         Self {
+            evidence: Evidence::Unknown,
             nonce: context.rng.u64(1..),
             reports: BTreeMap::new(),
             answered: BTreeSet::new(),
@@ -45,6 +61,10 @@ impl Rejoin {
     pub fn handle_tick(&mut self) {
         self.queried.clear();
         self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
+    }
+
+    fn get_absent_ids(&self) -> &[ReplicaId] {
+        if let Evidence::Trusted { absent_ids } = &self.evidence { absent_ids } else { &[] }
     }
 
     fn get_newest_configuration<'a>(&'a self, own_report: &'a Report) -> &'a Configuration {
@@ -76,7 +96,50 @@ impl Replica {
         if self.get_truncation_floor().is_none() {
             self.vote_floors.retain(|(node_id, _)| *node_id != context.node_id);
         }
+        self.held_tokens.clear();
         self.rejoin = Some(Rejoin::new(context));
+    }
+
+    /// Makes the replica as silent as a rejoining one, for the rest of this process.
+    pub(super) fn suspend_replica(&mut self, context: &mut Context) {
+        self.abandon_leadership(context);
+        self.begin_rejoin(context);
+        self.rejoin = Some(Rejoin { evidence: Evidence::TokenIssued, ..Rejoin::new(context) });
+    }
+
+    pub(super) fn handle_spent_token(&mut self, nonce: u64) {
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)
+            && self.resume_token.is_some()
+            && matches!(rejoin.evidence, Evidence::Unknown)
+        {
+            rejoin.evidence = Evidence::TokenSpent;
+        }
+    }
+
+    /// Makes the rejoin wait for every member again.
+    pub fn revoke_disk_proofs(&mut self) {
+        self.resume_token = None;
+        if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !matches!(rejoin.evidence, Evidence::TokenIssued)) {
+            rejoin.evidence = Evidence::Unknown;
+        }
+    }
+
+    /// Restarts the rejoin without the members that have not answered, if the others are a quorum. Returns the former.
+    pub fn skip_absent_members(&mut self, context: &mut Context) -> Option<Vec<ReplicaId>> {
+        let rejoin = self.rejoin.as_ref().filter(|rejoin| rejoin.elapsed_ticks >= context.election_ticks)?;
+        let is_present =
+            |id| id == self.core.id || (rejoin.reports.contains_key(&id) && !context.is_fenced(self.core.group_id, id));
+        let has_quorum = rejoin.get_newest_configuration(&self.create_report()).has_quorum(is_present);
+        let mut absent_ids = Vec::from_iter(self.list_awaited_members(context));
+        absent_ids.retain(|id| !id.is_node_address());
+        if !has_quorum || absent_ids.is_empty() {
+            return None;
+        }
+        absent_ids.extend(rejoin.get_absent_ids());
+        tracing::warn!(group_id = %self.core.group_id, ?absent_ids, "trusting the disk on an operator's word");
+        let evidence = Evidence::Trusted { absent_ids: absent_ids.clone() };
+        self.rejoin = Some(Rejoin { evidence, ..Rejoin::new(context) });
+        Some(absent_ids)
     }
 
     /// Logs the commit index and returns the report, which may be sent once every record so far is synced. A position
@@ -163,18 +226,21 @@ impl Replica {
             .filter(|&node_id| node_id != context.node_id && !context.cluster.removed_nodes.contains(&node_id))
             .collect();
         for id in nodes.into_iter().map(ReplicaId::from_node) {
-            context.send_message(self.core.get_address(id), Body::Query { nonce: self.probe_nonce }, NO_RECORD);
+            context.send_message(self.core.get_address(id), Body::create_query(self.probe_nonce), NO_RECORD);
         }
     }
 
     /// Asks `id` for its report if this replica is rejoining and lacks it, at most once per tick. Once in each election
     /// timeout it asks again, since an awaited member can be replaced meanwhile.
     pub(super) fn query_member(&mut self, context: &mut Context, id: ReplicaId) {
+        let resume_token = self.get_token_value(id.get_node_id());
         if let Some(rejoin) = &mut self.rejoin
+            && !matches!(rejoin.evidence, Evidence::TokenIssued)
             && (!rejoin.answered.contains(&id) || rejoin.elapsed_ticks.is_multiple_of(context.election_ticks))
             && rejoin.queried.insert(id)
         {
-            context.send_message(self.core.get_address(id), Body::Query { nonce: rejoin.nonce }, NO_RECORD);
+            let query = Query { nonce: rejoin.nonce, resume_token, absent_ids: rejoin.get_absent_ids().to_vec() };
+            context.send_message(self.core.get_address(id), Body::Query(Box::new(query)), NO_RECORD);
         }
     }
 
@@ -222,7 +288,8 @@ impl Replica {
     }
 
     fn list_awaited_members(&self, context: &Context) -> BTreeSet<ReplicaId> {
-        let Some(rejoin) = &self.rejoin else { return BTreeSet::new() };
+        let is_waiting = |rejoin: &&Rejoin| matches!(rejoin.evidence, Evidence::Unknown | Evidence::Trusted { .. });
+        let Some(rejoin) = self.rejoin.as_ref().filter(is_waiting) else { return BTreeSet::new() };
         let own_report = self.create_report();
         let configuration = rejoin.get_newest_configuration(&own_report);
         let mut members: BTreeSet<_> = configuration.iterate_members().collect();
@@ -235,6 +302,7 @@ impl Replica {
             members.extend(placement.iter().copied().map(ReplicaId::from_node));
         }
         // Another replica on this node is a predecessor or successor of this one, and cannot run while this one exists.
+        members.retain(|id| !rejoin.get_absent_ids().contains(id));
         members.retain(|&id| {
             id.get_node_id() != context.node_id && !context.cluster.is_removed(id) && !rejoin.answered.contains(&id)
         });
@@ -243,7 +311,10 @@ impl Replica {
 
     pub(super) fn advance_rejoin(&mut self, context: &mut Context) {
         let awaited = self.list_awaited_members(context);
-        let Some(rejoin) = &self.rejoin else { return };
+        let Some(rejoin) = self.rejoin.as_ref().filter(|rejoin| !matches!(rejoin.evidence, Evidence::TokenIssued))
+        else {
+            return;
+        };
         let min_ticks = context.config.convert_to_ticks(SOLE_VOTER_TIMEOUT_COUNT * context.config.election_timeout);
         let is_placement_known = !self.is_sole_voter(context, self.core.get_configuration())
             || (context.can_lead_alone && rejoin.elapsed_ticks >= min_ticks);
@@ -261,16 +332,17 @@ impl Replica {
         awaited.into_iter().chain(other_nodes).for_each(|id| self.query_member(context, id));
     }
 
-    fn finish_rejoin(&mut self, context: &mut Context) {
-        let truncation_floor = self.get_truncation_floor();
-        let Some(rejoin) = mem::take(&mut self.rejoin) else { return };
+    /// Takes the term and the vote floors from the reports, in place of the promises that the disk may lack.
+    fn adopt_reports(&mut self, context: &Context, rejoin: &Rejoin, truncation_floor: Option<LogPosition>) {
         let own_report = self.create_report();
         let configuration = rejoin.get_newest_configuration(&own_report);
         // Only a voter's uncommitted entries can have counted towards a commit. A learner can hold entries that no
         // voter has, and as a floor they would block every election.
         let get_floor =
             |report: &Report| if configuration.is_voter(report.id) { report.last } else { report.committed.position };
-        self.vote_floors = rejoin.reports.values().map(|report| (report.id.get_node_id(), get_floor(report))).collect();
+        let absent_ids = rejoin.get_absent_ids();
+        self.vote_floors.retain(|&(node_id, _)| absent_ids.iter().any(|id| id.get_node_id() == node_id));
+        self.vote_floors.extend(rejoin.reports.values().map(|report| (report.id.get_node_id(), get_floor(report))));
         if let Some(mut floor) = truncation_floor {
             if configuration.voters == [self.core.id] {
                 // The damaged frame can have held entries that no other replica has.
@@ -280,16 +352,28 @@ impl Replica {
         }
 
         let term = rejoin.reports.values().map(|report| report.term).fold(own_report.term, u64::max);
+        let term = if absent_ids.is_empty() { term } else { compute_next_era_term(term) };
         self.core.raft.become_follower(term, INVALID_ID);
         self.core.raft.vote = self.core.id.0;
+    }
+
+    fn finish_rejoin(&mut self, context: &mut Context) {
+        let truncation_floor = self.get_truncation_floor();
+        let Some(rejoin) = mem::take(&mut self.rejoin) else { return };
+        let is_resumed = matches!(rejoin.evidence, Evidence::TokenSpent);
+        if !is_resumed {
+            self.adopt_reports(context, &rejoin, truncation_floor);
+        }
         let group_id = self.core.group_id;
         let hard_state = self.core.get_hard_state();
         let record = Record::FinishRejoin { group_id, hard_state, vote_floors: self.vote_floors.clone() };
         self.core.term_sequence = context.append_record(&record);
         self.logged_state = hard_state;
+        self.resume_token = None;
         self.probe_nonce = context.rng.u64(..);
         self.reset_election();
         context.statistics.finished_rejoin_count += 1;
-        tracing::info!(%group_id, term, "rejoin finished");
+        context.statistics.resumed_replica_count += u64::from(is_resumed);
+        tracing::info!(%group_id, term = hard_state.term, is_resumed, "rejoin finished");
     }
 }

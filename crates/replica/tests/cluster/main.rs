@@ -1,6 +1,7 @@
 //! Tests of several hosts on a simulated network and simulated disks.
 
 mod concurrent_moves;
+mod disk_proofs;
 mod harness;
 mod member_health;
 mod random_faults;

@@ -95,7 +95,7 @@ impl Run {
         let leader = cluster.find_leader(group_id).filter(|_| cluster.rng.u8(..3) == 0);
         let index = leader.unwrap_or_else(|| cluster.rng.usize(..MACHINE_COUNT));
         let until = cluster.now + (3 * SECOND).mul_f64(cluster.rng.f64());
-        match cluster.rng.u8(..26) {
+        match cluster.rng.u8(..30) {
             0 | 1 => cluster.kill_process(index),
             2 => cluster.cut_power(index),
             3 => cluster.cycle_power(),
@@ -126,6 +126,16 @@ impl Run {
             }
             16..20 => self.damage_disk(index),
             20 => self.lost_nodes.drain(..).for_each(|node_id| cluster.remove_node(node_id)),
+            26..30 => {
+                cluster.stop_with_resume_tokens(index);
+                self.backups[index].push(cluster.machines[index].disk.create_image());
+                if cluster.rng.u8(..4) > 0 {
+                    cluster.cut_power(index);
+                }
+                if cluster.rng.bool() {
+                    cluster.start_machine(index);
+                }
+            }
             _ => self.repair_machines(),
         }
     }

@@ -142,17 +142,20 @@ fn test_damaged_spill_file_causes_a_snapshot() {
 fn test_follower_recovers_after_the_loss_of_any_one_spill_file() {
     for file_index in 0.. {
         let mut cluster = create_cluster(u64::MAX);
-        cluster.cut_power(2);
-        while count_files(&cluster, 0) < 3 {
+        cluster.kill_process(2);
+        while count_files(&cluster, 1) < 3 {
             write_value(&mut cluster, 300);
         }
-        cluster.wait_until(|cluster| cluster.get_host(0).begin_checkpoint().is_some());
+        cluster.wait_until(|cluster| cluster.get_host(1).begin_checkpoint().is_some());
         cluster.run_for(SECOND);
-        let disk = &cluster.machines[0].disk;
+        let disk = &cluster.machines[1].disk;
         let Some(&(file_id, _)) = disk.list_spill_files().unwrap().get(file_index) else { break };
         disk.remove_spill_file(file_id).unwrap();
+        // A new leader retains its whole log for the first ticks.
+        cluster.kill_process(0);
         cluster.start_machine(2);
-        cluster.verify_groups();
+        cluster.write_durably(GROUP);
+        cluster.run_for(SECOND);
     }
 }
 

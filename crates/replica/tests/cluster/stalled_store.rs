@@ -94,7 +94,6 @@ fn test_write_buffer_of_a_follower_stays_bounded_while_its_checkpoint_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 232")]
 fn test_group_commits_while_one_follower_is_down_and_the_checkpoint_of_the_other_hangs() {
     let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
     block_checkpoint(&mut cluster, 2, 64 << 20);
@@ -102,5 +101,36 @@ fn test_group_commits_while_one_follower_is_down_and_the_checkpoint_of_the_other
     cluster.kill_process(1);
     let id = cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
     let duration = cluster.run_until(20 * SECOND, |cluster| cluster.oracle.is_acknowledged(id));
-    assert!(duration.is_some(), "known issue 232: the write has not committed");
+    assert!(duration.is_some(), "the write has not committed");
+}
+
+#[test]
+fn test_leader_is_paced_to_a_needed_follower_whose_memory_stays_bounded() {
+    const ALLOWANCE_BYTES: usize = 1 << 20;
+    let config = ReplicaConfig { max_uncommitted_bytes: ALLOWANCE_BYTES, ..Default::default() };
+    let mut cluster = Cluster::with_group(3, config);
+    block_checkpoint(&mut cluster, 2, 64 << 20);
+    cluster.kill_process(1);
+    cluster.run_for(SECOND);
+    let get_buffer_bytes =
+        |cluster: &mut Cluster| cluster.get_host(2).get_storage().get_statistics().write_buffer_bytes;
+    let initial_bytes = get_buffer_bytes(&mut cluster);
+    for seconds in 0..40 {
+        // Clients offer 1 MB/s.
+        for _ in 0..100 {
+            for index in 0..10 {
+                let key = Key::copy_from_slice(&(cluster.now.0 + index).to_be_bytes());
+                let effect = Effect::Put { column: Column(9), key, value: Bytes::from(vec![0; 1_000]) };
+                if !cluster.get_host(0).is_backlogged(GROUP) {
+                    cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+                }
+            }
+            cluster.run_for(10 * MILLISECOND);
+        }
+        let id = cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+        let latency = cluster.run_until(3 * SECOND, |cluster| cluster.oracle.is_acknowledged(id));
+        assert!(latency.is_some(), "a write has not committed after seconds={seconds}");
+    }
+    let grown_bytes = (get_buffer_bytes(&mut cluster) - initial_bytes) as usize;
+    assert!((ALLOWANCE_BYTES / 2..ALLOWANCE_BYTES * 2).contains(&grown_bytes), "grown_bytes={grown_bytes}");
 }

@@ -32,6 +32,7 @@ pub(crate) enum Input {
     Admin(AdminRequest, oneshot::Sender<AdminResult>),
     Storage(StorageEvent),
     Shutdown,
+    IssueResumeTokens,
 }
 
 #[derive(Clone, Copy)]
@@ -163,6 +164,7 @@ impl ShardThread {
                 }
                 Input::Storage(event) => node.handle_storage_event(event),
                 Input::Shutdown => node.begin_shutdown(),
+                Input::IssueResumeTokens => node.issue_resume_tokens(),
             }
         }
         for (_, token) in self.withdrawals.extract_if(.., |(time, _)| *time <= now) {
@@ -230,6 +232,7 @@ impl ShardThread {
             ("snapshot installed", replica.installed_snapshot_count),
             ("spilled bytes sent", replica.sent_spilled_bytes),
             ("spill file unreadable", replica.failed_spill_read_count),
+            ("replica resumed by its token", replica.resumed_replica_count),
             ("disk superseded by its copy", replica.superseded_count),
             ("damaged range found", metrics.storage.damaged_range_count),
             ("replica repaired", replica.finished_repair_count),
@@ -269,9 +272,11 @@ impl World {
                 let shard_index = self.rng.u8(..process.active_shard_count);
                 self.push_shard_input(Endpoint { machine, shard_index }, input);
             }
-            Input::Shutdown => {
+            Input::Shutdown | Input::IssueResumeTokens => {
                 for shard_index in 0..process.threads.len() as u8 {
-                    self.push_shard_input(Endpoint { machine, shard_index }, Input::Shutdown);
+                    let copy =
+                        if matches!(input, Input::Shutdown) { Input::Shutdown } else { Input::IssueResumeTokens };
+                    self.push_shard_input(Endpoint { machine, shard_index }, copy);
                 }
             }
             _ => self.push_shard_input(Endpoint { machine, shard_index: 0 }, input),

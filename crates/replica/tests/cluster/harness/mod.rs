@@ -132,6 +132,16 @@ impl Cluster {
         self.machines[index].disk.lose_power();
     }
 
+    /// Hands off, issues the resume tokens, and ends the process. The restart marker stays.
+    pub fn stop_with_resume_tokens(&mut self, index: usize) {
+        self.machines[index].get_host().map(ReplicaHost::begin_shutdown);
+        let is_finished = |cluster: &Self, predicate| cluster.machines[index].inspect_host().is_none_or(predicate);
+        self.run_until(SECOND, |cluster| is_finished(cluster, ReplicaHost::is_shutdown_finished as fn(&_) -> _));
+        self.machines[index].get_host().map(ReplicaHost::issue_resume_tokens);
+        self.run_until(SECOND, |cluster| is_finished(cluster, ReplicaHost::are_resume_tokens_delivered));
+        self.kill_process(index);
+    }
+
     /// Restarts the process on `image`. The default image is an empty disk.
     pub fn restore_disk(&mut self, index: usize, image: &DiskImage) {
         self.kill_process(index);

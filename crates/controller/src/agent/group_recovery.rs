@@ -1,0 +1,243 @@
+//! The steps of [`crate::AdminRequest::RecoverGroups`]: a survey of all nodes, the command to each survivor, and the wait
+//! for each group's report. The indexes are then rebuilt.
+//!
+//! Invariant: no replica changes without the operator's consent, or unless every group without a leader can be recovered.
+
+use super::Agent;
+use super::operations::{Descriptions, Operation, Step, StepResult};
+use super::tasks::{Reply, Target};
+use crate::admin::lost_groups::{Survivor, find_survivors};
+use crate::controller::build_recovery_effect;
+use crate::messages::{Answer, ControllerRequest, ControllerResponse, Query, encode_catalog_request};
+use crate::{AdminError, AdminResponse, AgentOutput, GroupRecovery, RecoveredGroup};
+use coppicedb_protocol::{
+    CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
+    LossReport, MonotonicTime, NodeId, RecoveryProgress, TableChange, Term, decode,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// Long enough for an election, a rejoin and the spread of a map.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(8);
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+
+enum Phase {
+    /// The descriptions are those of the last round, or `None` after a wait.
+    Survey(Option<Descriptions>),
+    /// The nodes of the survivors that have not accepted the command yet.
+    Restart(BTreeSet<NodeId>),
+    Settlement {
+        has_polled: bool,
+        progress: BTreeMap<GroupId, RecoveryProgress>,
+    },
+    /// The controller is asked to rebuild the indexes of `pending_count` further tables.
+    IndexRebuild {
+        response: GroupRecovery,
+        pending_count: usize,
+    },
+}
+
+pub(super) struct RecoveryRun {
+    group_ids: BTreeSet<GroupId>,
+    accepts_data_loss: bool,
+    deadline: MonotonicTime,
+    phase: Phase,
+}
+
+fn join_ids<'a>(group_ids: impl IntoIterator<Item = &'a GroupId>) -> String {
+    Vec::from_iter(group_ids.into_iter().map(ToString::to_string)).join(" ")
+}
+
+fn describe_repetition(group_ids: &BTreeSet<GroupId>) -> String {
+    format!("finish with `coppice admin recover-group --accept-data-loss {}`", join_ids(group_ids))
+}
+
+impl RecoveryRun {
+    pub fn new(now: MonotonicTime, group_ids: BTreeSet<GroupId>, accepts_data_loss: bool) -> Box<Self> {
+        Box::new(Self { group_ids, accepts_data_loss, deadline: now + SURVEY_TIMEOUT, phase: Phase::Survey(None) })
+    }
+
+    pub fn add_reply(&mut self, target: &Target, reply: Reply) {
+        match (&mut self.phase, target, reply) {
+            (Phase::Survey(Some(descriptions)), _, Reply::Node(Answer::Description(description))) => {
+                descriptions.insert(description.node_id, description);
+            }
+            (Phase::Restart(node_ids), _, Reply::Node(Answer::Description(description))) => {
+                node_ids.remove(&description.node_id);
+            }
+            (Phase::Settlement { progress, .. }, Target::Group(GroupId::CONTROLLER, _), Reply::Group(_)) => {
+                progress.insert(GroupId::CONTROLLER, RecoveryProgress::Finished(LossReport::default()));
+            }
+            (
+                Phase::Settlement { progress, .. },
+                Target::Group(id, _),
+                Reply::Group(GroupResponse::Internal(payload)),
+            ) => {
+                progress.extend(decode(&payload).map(|state| (*id, state)));
+            }
+            (Phase::IndexRebuild { pending_count, .. }, _, Reply::Group(response)) => {
+                if let Some(ControllerResponse::Catalog {
+                    response: CatalogResponse::Table(_) | CatalogResponse::NotFound,
+                    ..
+                }) = ControllerResponse::from_group_response(&response)
+                {
+                    *pending_count -= 1;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns why the operator's request does not cover the recovery from `survivors`.
+    fn find_refusal(&self, survivors: &BTreeMap<GroupId, Survivor>) -> Option<String> {
+        let lost_ids = join_ids(survivors.keys());
+        if survivors.is_empty() {
+            self.group_ids.is_empty().then(|| "every group has a leader, so there is nothing to recover".into())
+        } else if !self.group_ids.is_empty() && survivors.keys().any(|id| !self.group_ids.contains(id)) {
+            Some(format!("these groups are lost, and can only be recovered together: {lost_ids}"))
+        } else if !self.accepts_data_loss {
+            let describe_survivor = |(id, (node_id, _)): (_, &Survivor)| format!("group {id} from node {node_id}");
+            Some(format!(
+                "nothing has changed; with --accept-data-loss, this command restarts {}. Acknowledged writes that those \
+                 replicas lack are then lost permanently, and their transactions can be half applied",
+                Vec::from_iter(survivors.iter().map(describe_survivor)).join(", ")
+            ))
+        } else {
+            None
+        }
+    }
+}
+
+impl Agent {
+    pub(super) fn recover_local_group(&mut self, group_id: GroupId, last_position: (Term, LogIndex)) {
+        let controller_effect =
+            (group_id == GroupId::CONTROLLER).then(|| build_recovery_effect(&self.copy.versioned.build_delta(0)));
+        self.outputs.push(AgentOutput::RecoverGroup { group_id, last_position, controller_effect });
+    }
+
+    pub(super) fn advance_recovery(&mut self, now: MonotonicTime, mut run: Box<RecoveryRun>) -> StepResult {
+        match &mut run.phase {
+            Phase::Survey(descriptions) => match descriptions.take() {
+                Some(descriptions) => self.finish_survey(now, run, &descriptions),
+                None => {
+                    *descriptions = Some(Descriptions::new());
+                    self.query_members(Operation::RecoverGroups(run), Query::Describe)
+                }
+            },
+            Phase::IndexRebuild { response, pending_count: 0 } => {
+                Ok(Step::Done(AdminResponse::GroupRecovery(response.clone())))
+            }
+            Phase::IndexRebuild { .. } => Err(AdminError::Unavailable(format!(
+                "the groups serve, but their indexes can differ from their tables; {}",
+                describe_repetition(&run.group_ids)
+            ))),
+            Phase::Restart(node_ids) => {
+                if let Some(node_id) = node_ids.first() {
+                    return Err(AdminError::Unavailable(format!(
+                        "node_id={node_id} did not accept the command; repeat it through a node that was in the cluster \
+                         before the loss"
+                    )));
+                }
+                run.phase = Phase::Settlement { has_polled: false, progress: BTreeMap::new() };
+                self.advance_recovery(now, run)
+            }
+            Phase::Settlement { has_polled, progress } => {
+                let is_finished = |id: &GroupId| matches!(progress.get(id), Some(RecoveryProgress::Finished(_)));
+                let pending_ids: Vec<_> = run.group_ids.iter().copied().filter(|id| !is_finished(id)).collect();
+                if let Some((id, _)) = progress.iter().find(|(_, state)| **state == RecoveryProgress::Absent) {
+                    Err(AdminError::Refused(format!("group_id={id} has a leader, and has never been recovered")))
+                } else if pending_ids.is_empty() {
+                    let response = self.build_recovery_response(progress);
+                    self.start_index_rebuild(run, response)
+                } else if now >= run.deadline {
+                    Err(create_settlement_error(&run.group_ids, &pending_ids, progress))
+                } else if std::mem::replace(has_polled, !*has_polled) {
+                    Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL))
+                } else {
+                    Ok(Step::Call(Operation::RecoverGroups(run), pending_ids.into_iter().map(create_poll).collect()))
+                }
+            }
+        }
+    }
+
+    fn finish_survey(&self, now: MonotonicTime, mut run: Box<RecoveryRun>, descriptions: &Descriptions) -> StepResult {
+        let map = self.get_map();
+        if let Some(id) = run.group_ids.iter().find(|id| !map.groups.contains_key(id)) {
+            return Err(AdminError::NotFound(format!("group_id={id} is not in the cluster")));
+        }
+        let survivors = match find_survivors(map, descriptions) {
+            Ok(survivors) => survivors,
+            Err(_) if now < run.deadline => return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL)),
+            Err(reason) => return Err(AdminError::Refused(reason)),
+        };
+        run.find_refusal(&survivors).map_or(Ok(()), |reason| Err(AdminError::Refused(reason)))?;
+        // The controller stores no report.
+        run.group_ids.remove(&GroupId::CONTROLLER);
+        run.group_ids.extend(survivors.keys());
+        run.deadline = now + SETTLEMENT_TIMEOUT;
+        run.phase = Phase::Restart(survivors.values().map(|&(node_id, _)| node_id).collect());
+        let targets = survivors.into_iter().filter_map(|(group_id, (node_id, last_position))| {
+            let address = map.nodes.get(&node_id)?.peer_address.clone();
+            Some(Target::Node(address, Query::RecoverGroup { group_id, last_position }))
+        });
+        Ok(Step::Call(Operation::RecoverGroups(run), targets.collect()))
+    }
+
+    /// Any data group can have lost items, index entries, or changes that it had yet to deliver to an index.
+    fn start_index_rebuild(&mut self, mut run: Box<RecoveryRun>, mut response: GroupRecovery) -> StepResult {
+        if run.accepts_data_loss && !response.groups.is_empty() {
+            let tables =
+                self.get_map().tables.values().filter(|table| !table.is_deleting && !table.settings.indexes.is_empty());
+            response.reindexed_tables = tables.map(|table| table.name.clone()).collect();
+        }
+        let targets = Vec::from_iter(response.reindexed_tables.iter().map(|name| {
+            let (changes, call) = (vec![TableChange::RebuildIndexes(None)], CallIdentity::new(self.rng.u128(..), 1));
+            let request = CatalogRequest::Update { name: name.clone(), changes, call };
+            Target::Group(GroupId::CONTROLLER, encode_catalog_request(request))
+        }));
+        run.phase = Phase::IndexRebuild { response, pending_count: targets.len() };
+        Ok(Step::Call(Operation::RecoverGroups(run), targets))
+    }
+
+    fn build_recovery_response(&self, progress: &BTreeMap<GroupId, RecoveryProgress>) -> GroupRecovery {
+        let groups = progress.iter().filter_map(|(&id, state)| match state {
+            RecoveryProgress::Finished(report) if id != GroupId::CONTROLLER => {
+                Some(RecoveredGroup::from_report(self.get_map(), id, report))
+            }
+            _ => None,
+        });
+        GroupRecovery {
+            reindexed_tables: Vec::new(),
+            groups: groups.collect(),
+            has_controller: progress.contains_key(&GroupId::CONTROLLER),
+        }
+    }
+}
+
+fn create_poll(group_id: GroupId) -> Target {
+    let request = if group_id == GroupId::CONTROLLER {
+        // It changes no timeout.
+        ControllerRequest::SetRepairTimeouts(Default::default()).to_group_request()
+    } else {
+        GroupRequest::Command(GroupCommand::ReadRecovery)
+    };
+    Target::Group(group_id, request)
+}
+
+fn create_settlement_error(
+    group_ids: &BTreeSet<GroupId>,
+    pending_ids: &[GroupId],
+    progress: &BTreeMap<GroupId, RecoveryProgress>,
+) -> AdminError {
+    let awaited_ids = progress.values().flat_map(|state| match state {
+        RecoveryProgress::Settling(group_ids) => group_ids.as_slice(),
+        _ => &[],
+    });
+    AdminError::Unavailable(format!(
+        "groups [{}] do not serve after {SETTLEMENT_TIMEOUT:?}, and await groups [{}]; see `coppice status`, and {}",
+        join_ids(pending_ids),
+        join_ids(BTreeSet::from_iter(awaited_ids)),
+        describe_repetition(group_ids)
+    ))
+}

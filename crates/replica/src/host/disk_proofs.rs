@@ -1,0 +1,130 @@
+//! The two ways in which a rejoin ends without the reports of all members: a resume token, and an operator's word.
+//!
+//! Invariant: neither is used on a disk that is known to lack records, because damage has truncated its log or because a
+//! peer knows of a later state.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use coppicedb_protocol::{GroupId, decode_stored, encode};
+
+use super::ReplicaHost;
+use crate::identity::ReplicaId;
+use crate::replica::ResumeToken;
+
+/// The node record with the resume token of each replica that has one.
+const TOKENS_RECORD_KEY: &str = "resume-tokens";
+/// The node record that exists from a peer's proof that the disk is old until the end of the rejoin.
+const OUTDATED_RECORD_KEY: &str = "outdated-disk";
+/// The node record with the replicas that this node no longer leads.
+const FENCES_RECORD_KEY: &str = "fenced-replicas";
+
+/// Why an operator cannot declare a disk current.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DiskObjection {
+    /// See [`crate::summarize_truncated_records`].
+    #[error("damage has truncated its log")]
+    TruncatedLog,
+    /// A later copy of the disk has run, or has acknowledged entries that this one lacks.
+    #[error("a peer knows of a newer state of its disk")]
+    NewerState,
+}
+
+impl ReplicaHost {
+    /// Returns whether any replica has a resume token. It must then rejoin even on a disk that is current, since a copy
+    /// of the disk could otherwise spend that token later.
+    pub(super) fn load_disk_proofs(&mut self) -> bool {
+        self.context.fenced_replicas =
+            self.get_node_record(FENCES_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
+        let tokens: BTreeMap<GroupId, ResumeToken> =
+            self.get_node_record(TOKENS_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
+        let mut has_token = false;
+        for (group_id, token) in tokens {
+            if let Some(replica) = self.replicas.by_group.get_mut(&group_id)
+                && replica.core.id == token.issuer
+            {
+                replica.resume_token = replica.get_truncation_floor().is_none().then_some(token);
+                has_token = true;
+            }
+        }
+        has_token
+    }
+
+    pub(super) fn store_resume_tokens(&mut self) {
+        let replicas = self.replicas.by_group.iter();
+        let tokens: BTreeMap<_, _> = replicas.filter_map(|(id, replica)| Some((id, replica.resume_token?))).collect();
+        let record = (!tokens.is_empty()).then(|| encode(&tokens));
+        if self.get_node_record(TOKENS_RECORD_KEY) != record.as_ref() {
+            self.set_node_record(TOKENS_RECORD_KEY, record);
+        }
+    }
+
+    /// Ends the participation of each replica for which a member can vouch after the restart. Call it last in a shutdown
+    /// that will lose the restart marker. The next start waits for those members even if it has a marker.
+    pub fn issue_resume_tokens(&mut self) {
+        let mut tokens = Vec::new();
+        self.replicas.touch_all(|replica| {
+            tokens.extend(replica.issue_resume_token(&mut self.context).map(|token| (replica.core.group_id, token)));
+        });
+        self.store_resume_tokens();
+        for (group_id, token) in tokens {
+            self.replicas.by_group[&group_id].offer_resume_token(&mut self.context, token);
+            self.context.undelivered_tokens.insert(group_id);
+        }
+    }
+
+    /// Returns whether every holder has received its resume token. The caller bounds its wait.
+    pub fn are_resume_tokens_delivered(&self) -> bool {
+        self.context.undelivered_tokens.is_empty()
+    }
+
+    /// Notes a peer's proof that the disk is old.
+    pub(super) fn mark_disk_outdated(&mut self) {
+        if self.get_node_record(OUTDATED_RECORD_KEY).is_none() {
+            self.set_node_record(OUTDATED_RECORD_KEY, Some(Bytes::new()));
+        }
+        self.replicas.touch_all(|replica| replica.revoke_disk_proofs());
+        self.store_resume_tokens();
+    }
+
+    /// Forgets that the disk was old once no replica is rejoining.
+    pub(super) fn clear_outdated_mark(&mut self) {
+        if self.get_node_record(OUTDATED_RECORD_KEY).is_some() && !self.is_rejoining() {
+            self.set_node_record(OUTDATED_RECORD_KEY, None);
+        }
+    }
+
+    /// Returns why [`Self::trust_disk`] would be refused.
+    pub fn find_disk_objection(&self) -> Option<DiskObjection> {
+        if self.replicas.by_group.values().any(|replica| replica.get_truncation_floor().is_some()) {
+            Some(DiskObjection::TruncatedLog)
+        } else {
+            self.get_node_record(OUTDATED_RECORD_KEY).map(|_| DiskObjection::NewerState)
+        }
+    }
+
+    /// Takes an operator's word that the disk is current. Each rejoining replica that forms a quorum with the members
+    /// that have answered stops waiting for the others, and fences them. Returns the groups of those replicas.
+    pub fn trust_disk(&mut self) -> Result<Vec<GroupId>, DiskObjection> {
+        self.find_disk_objection().map_or(Ok(()), Err)?;
+        let mut group_ids = self.list_groups();
+        group_ids.retain(|&group_id| {
+            let replica = self.replicas.touch_replica(group_id);
+            let absent_ids = replica.and_then(|replica| replica.skip_absent_members(&mut self.context));
+            absent_ids.map(|ids| self.fence_replicas(group_id, ids)).is_some()
+        });
+        Ok(group_ids)
+    }
+
+    /// If the operator was wrong, the logs of `ids` have committed entries that the group is about to replace. A leader
+    /// on this node therefore sends them nothing and removes them. They can still win an election with their whole logs.
+    pub(super) fn fence_replicas(&mut self, group_id: GroupId, ids: Vec<ReplicaId>) {
+        let fenced_replicas = &mut self.context.fenced_replicas;
+        let previous_count = fenced_replicas.len();
+        fenced_replicas.extend(ids.into_iter().map(|id| (group_id, id)));
+        if fenced_replicas.len() > previous_count {
+            let record = encode(fenced_replicas);
+            self.set_node_record(FENCES_RECORD_KEY, Some(record));
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! Rejoins that end without a member's report, by a resume token or on an operator's word.
+
+use coppicedb_protocol::{Column, Effect, GroupStore};
+use coppicedb_replica::{DiskObjection, ReplicaConfig, Role};
+use coppicedb_storage::memory::DiskImage;
+
+use crate::harness::{Cluster, GROUP, Operation, SECOND};
+
+fn create_cluster(machine_count: usize) -> Cluster {
+    Cluster::with_group(machine_count, ReplicaConfig::default())
+}
+
+#[track_caller]
+fn assert_stays_rejoining(cluster: &mut Cluster, index: usize) {
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(index, GROUP).unwrap().role, Role::Rejoining);
+}
+
+/// Stops machine 1, which gives its token to machine 0, and returns a copy of its disk.
+fn stop_follower(cluster: &mut Cluster) -> DiskImage {
+    cluster.stop_with_resume_tokens(1);
+    cluster.machines[1].disk.create_image()
+}
+
+/// Acknowledges a write on machines 1 and 2 only. Then machine 2 stops, and machine 1 returns to `image`.
+fn roll_back_past_a_write(cluster: &mut Cluster, image: &DiskImage) {
+    cluster.isolate_machine(0);
+    cluster.write_durably(GROUP);
+    // A leader's heartbeat would reveal the rollback too.
+    cluster.run_for(3 * SECOND);
+    cluster.kill_process(2);
+    cluster.restore_disk(1, image);
+    cluster.network.cut_links.clear();
+}
+
+fn reboot_machine(cluster: &mut Cluster, index: usize) {
+    cluster.cut_power(index);
+    cluster.start_machine(index);
+}
+
+#[test]
+fn test_cleanly_stopped_replicas_resume_in_turn_while_a_member_is_down() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    for index in [0, 1, 1, 0] {
+        cluster.write_durably(GROUP);
+        cluster.run_for(SECOND);
+        cluster.stop_with_resume_tokens(index);
+        cluster.run_for(5 * SECOND);
+        reboot_machine(&mut cluster, index);
+        assert!(cluster.write_durably(GROUP) < SECOND, "index={index}");
+        assert_eq!(cluster.get_host(index).get_statistics().resumed_replica_count, 1);
+    }
+    cluster.start_machine(2);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_process_restart_after_a_resumption_waits_for_nobody() {
+    let mut cluster = create_cluster(3);
+    stop_follower(&mut cluster);
+    reboot_machine(&mut cluster, 1);
+    cluster.verify_groups();
+    (0..2).for_each(|index| cluster.kill_process(index));
+    cluster.start_machine(1);
+    assert!(cluster.write_durably(GROUP) < SECOND);
+}
+
+#[test]
+fn test_copy_of_a_stopped_disk_finds_its_token_spent() {
+    // The generation of the copy is as high as that of the original, and either can win the tie.
+    for (seed, has_marker) in (0..8).zip([false, true].into_iter().cycle()) {
+        let mut cluster = create_cluster(3);
+        cluster.rng.seed(seed);
+        let image = stop_follower(&mut cluster);
+        if !has_marker {
+            cluster.cut_power(1);
+        }
+        cluster.start_machine(1);
+        cluster.run_for(SECOND);
+        roll_back_past_a_write(&mut cluster, &image);
+        assert_stays_rejoining(&mut cluster, 1);
+        cluster.start_machine(2);
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_marker_does_not_replace_an_issued_token() {
+    let mut cluster = create_cluster(3);
+    stop_follower(&mut cluster);
+    cluster.isolate_machine(0);
+    cluster.start_machine(1);
+    assert_stays_rejoining(&mut cluster, 1);
+}
+
+/// The generation of the earlier copy is as high as that of the later one, and either can win the tie.
+#[test]
+fn test_rejoin_of_an_earlier_copy_discards_the_token() {
+    for attempt_index in 0..8 {
+        let mut cluster = create_cluster(3);
+        cluster.rng.seed(attempt_index);
+        let earlier_image = cluster.machines[1].disk.create_image();
+        let image = stop_follower(&mut cluster);
+        cluster.restore_disk(1, &earlier_image);
+        cluster.verify_groups();
+        roll_back_past_a_write(&mut cluster, &image);
+        assert_stays_rejoining(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn test_replica_makes_no_promise_after_its_token() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    cluster.get_host(1).issue_resume_tokens();
+    let ids = [Operation::Write, Operation::Read(None)].map(|operation| cluster.submit_operation(0, GROUP, operation));
+    cluster.run_for(5 * SECOND);
+    assert!(ids.into_iter().all(|id| !cluster.oracle.is_acknowledged(id.unwrap())));
+    assert_eq!(cluster.get_host(1).get_term_confirmation(GROUP), None);
+}
+
+#[test]
+fn test_two_restored_disks_do_not_vouch_for_each_other() {
+    let mut cluster = create_cluster(3);
+    let images = [stop_follower(&mut cluster), cluster.machines[0].disk.create_image()];
+    reboot_machine(&mut cluster, 1);
+    cluster.run_for(SECOND);
+    roll_back_past_a_write(&mut cluster, &images[0]);
+    cluster.restore_disk(0, &images[1]);
+    (0..2).for_each(|index| assert_stays_rejoining(&mut cluster, index));
+}
+
+/// Otherwise the issuer could rejoin among the new members, while its holder knows nothing of that.
+#[test]
+fn test_token_is_void_after_a_change_of_the_members() {
+    let mut cluster = create_cluster(4);
+    stop_follower(&mut cluster);
+    cluster.set_placement(GROUP, vec![0, 1, 2, 3]);
+    cluster.run_for(3 * SECOND);
+    cluster.kill_process(2);
+    reboot_machine(&mut cluster, 1);
+    assert_stays_rejoining(&mut cluster, 1);
+}
+
+#[test]
+fn test_no_token_is_issued_if_the_other_voters_are_a_quorum_without_its_holder() {
+    let mut cluster = create_cluster(5);
+    cluster.set_placement(GROUP, (0..5).collect());
+    cluster.verify_groups();
+    stop_follower(&mut cluster);
+    cluster.kill_process(4);
+    reboot_machine(&mut cluster, 1);
+    assert_stays_rejoining(&mut cluster, 1);
+}
+
+#[test]
+fn test_truncated_log_has_no_token_and_cannot_be_trusted() {
+    let mut cluster = create_cluster(3);
+    cluster.get_host(1).issue_resume_tokens();
+    cluster.run_for(SECOND);
+    let damaged_text = "damaged".repeat(200);
+    for value in [damaged_text.clone(), "later".into()] {
+        cluster.get_host(1).set_node_record("test", Some(value.into()));
+        cluster.run_for(SECOND);
+    }
+    (1..3).for_each(|index| cluster.kill_process(index));
+    assert_eq!(cluster.machines[1].disk.damage_log_contents(damaged_text.as_bytes()), 1);
+    cluster.machines[1].has_damaged_log = true;
+    cluster.start_machine(1);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Err(DiskObjection::TruncatedLog));
+    assert_stays_rejoining(&mut cluster, 1);
+}
+
+#[test]
+fn test_trusted_disk_serves_and_the_absent_member_returns_by_a_snapshot() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    cluster.write_durably(GROUP);
+    reboot_machine(&mut cluster, 1);
+    assert_stays_rejoining(&mut cluster, 1);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    cluster.write_durably(GROUP);
+    cluster.start_machine(2);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1);
+
+    cluster.kill_process(2);
+    reboot_machine(&mut cluster, 1);
+    assert_stays_rejoining(&mut cluster, 1);
+}
+
+#[test]
+fn test_disk_is_not_trusted_without_a_quorum() {
+    let mut cluster = create_cluster(3);
+    (0..3).for_each(|index| cluster.cut_power(index));
+    cluster.start_machine(1);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(Vec::new()));
+    [0, 2].into_iter().for_each(|index| cluster.start_machine(index));
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_disk_is_not_trusted_if_a_peer_knows_a_newer_state() {
+    for has_rejoined_since in [false, true] {
+        let mut cluster = create_cluster(3);
+        let image = cluster.machines[1].disk.create_image();
+        for _ in 0..2 * usize::from(has_rejoined_since) {
+            reboot_machine(&mut cluster, 1);
+            cluster.verify_groups();
+        }
+        cluster.kill_process(2);
+        cluster.write_durably(GROUP);
+        if has_rejoined_since {
+            cluster.kill_process(1);
+            cluster.run_for(3 * SECOND);
+        }
+        cluster.restore_disk(1, &image);
+        cluster.run_for(3 * SECOND);
+        cluster.kill_process(1);
+        cluster.start_machine(1);
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_host(1).trust_disk(), Err(DiskObjection::NewerState), "{has_rejoined_since}");
+        cluster.start_machine(2);
+        cluster.verify_groups();
+        assert_eq!(cluster.get_host(1).find_disk_objection(), None);
+    }
+}
+
+/// The absent member has committed entries that the others replace. It returns before its removal is committed.
+#[test]
+fn test_replicas_stay_equal_after_an_old_disk_was_trusted() {
+    let mut cluster = create_cluster(3);
+    let image = cluster.machines[1].disk.create_image();
+    cluster.isolate_machine(0);
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some_and(|index| index != 0));
+    let leader = cluster.find_leader(GROUP).unwrap();
+    for _ in 0..20 {
+        let (key, value) = (cluster.now.0.to_be_bytes().to_vec().into(), "lost".into());
+        let effect = Effect::Put { column: Column(9), key, value };
+        cluster.get_host(leader).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.kill_process(2);
+    cluster.restore_disk(1, &image);
+    cluster.network.cut_links.clear();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some());
+    cluster.start_machine(2);
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_replica_follows_a_member_that_it_has_fenced_after_its_trust_was_interrupted() {
+    let mut cluster = create_cluster(3);
+    cluster.network.cut_links.extend([(0, 1), (1, 0)]);
+    reboot_machine(&mut cluster, 1);
+    cluster.run_for(2 * SECOND);
+    cluster.isolate_machine(1);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    cluster.run_for(SECOND);
+    reboot_machine(&mut cluster, 1);
+    cluster.network.cut_links.clear();
+    cluster.verify_groups();
+}
