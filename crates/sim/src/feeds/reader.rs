@@ -69,7 +69,7 @@ impl FeedReader {
         let mut range = self.feed_id.get_range();
         loop {
             let direction = Direction::Forward;
-            let scan = ScanRequest { range: range.clone(), direction, max_item_count: 200, max_size_bytes: 64 << 10 };
+            let scan = ScanRequest { range: range.clone(), direction, max_item_count: 200, max_size_bytes: 24 << 10 };
             let Ok(ClientResponse::Page(page)) = host.execute_request(ClientRequest::Scan(scan, 1)).await else {
                 return Ok(false);
             };
