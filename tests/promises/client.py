@@ -3,7 +3,8 @@
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
 has exited and every fault has ended. Then run `restored` after each `coppice restore --time T --table-suffix -T`.
 `probe` records nothing, and fails unless every endpoint serves all its calls for --duration. `expiry` records nothing
-either, and checks time to live with items that live for --duration.
+either, and checks time to live with items that live for --duration. `indexes` runs beside `load`, and checks
+secondary indexes by itself.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from expiry import EXPIRY_ATTRIBUTE, build_expiry_times, find_expiry_error
+from indexes import IndexCheck, build_indexed_table, check_idle_indexes
 from progress import probe_endpoint
 from record import (
     LARGE_HASH_KEY,
@@ -50,6 +52,8 @@ def create_table(sdk: Sdk, table: str, limits: Json) -> None:
 
 def create_tables(sdk: Sdk, table: str) -> None:
     create_table(sdk, table, {"size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100})
+    require_success(sdk, "CreateTable", build_indexed_table(f"{table}-indexed"))
+    require_success(sdk, "set_limits", {"table": f"{table}-indexed", "size_bytes": 1024, "write_rate": 5})
     large_table = get_table_name(table, LARGE_HASH_KEY)
     create_table(sdk, large_table, dict.fromkeys(("size_bytes", "write_rate", "read_rate"), 100_000_000))
     for start in range(0, PADDING_ITEM_COUNT, MAX_BATCH_SIZE):
@@ -69,11 +73,16 @@ def migrate_leaves(sdk: Sdk, table: str, stop_event: threading.Event) -> None:
             sdk.execute_call(Call("migrate"), {"table": name, "partition_id": leaf["id"]}, 1)
 
 
-def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) -> None:
+def create_stop_event(duration_seconds: int) -> threading.Event:
     stop_event = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT, signal.SIGALRM):
         signal.signal(signal_number, lambda *_: stop_event.set())
-    signal.alarm(arguments.duration)
+    signal.alarm(duration_seconds)
+    return stop_event
+
+
+def run_load(create_sdk: Callable[[str], Sdk], arguments: argparse.Namespace) -> None:
+    stop_event = create_stop_event(arguments.duration)
     state = SharedState(arguments.table, arguments.name, 0.75 if arguments.provoke_timeouts else 0.25)
     interval_seconds = arguments.threads / arguments.rate
     with ThreadPoolExecutor(arguments.threads + 1) as executor:
@@ -168,7 +177,7 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "final", "restored"])
+    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "indexes", "final", "restored"])
     parser.add_argument("--endpoints", required=True, help="comma-separated URLs, all http:// or all https://")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
@@ -199,9 +208,17 @@ def run_client() -> None:
         probe_progress(signer, arguments)
         return
     urls = arguments.endpoints.split(",")
+    indexed_table = f"{arguments.table}-indexed"
+
+    def create_unrecorded_sdk(thread_name: str) -> Sdk:
+        seed = f"{arguments.seed}/{arguments.name}/{thread_name}"
+        return Sdk(Endpoints(urls), signer, VectorClock(arguments.name), seed, lambda _: None)
+
     if arguments.command == "expiry":
-        sdk = Sdk(Endpoints(urls), signer, VectorClock(arguments.name), arguments.name, lambda _: None)
-        check_expiry(sdk, f"{arguments.table}-expiry", arguments.duration)
+        check_expiry(create_unrecorded_sdk("main"), f"{arguments.table}-expiry", arguments.duration)
+        return
+    if arguments.command == "indexes":
+        IndexCheck(indexed_table, create_stop_event(arguments.duration)).run_until_stopped(create_unrecorded_sdk)
         return
     # Each thread keeps a connection to each endpoint.
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -231,8 +248,10 @@ def run_client() -> None:
             run_load(create_sdk, arguments)
         elif arguments.command == "restored":
             read_restored_state(create_sdk("main"), arguments.table, arguments.restore_time, arguments.restore_bounds)
+            check_idle_indexes(create_unrecorded_sdk("main"), f"{indexed_table}-{arguments.restore_time}", False)
         else:
             read_final_state(create_sdk("main"), arguments.table)
+            check_idle_indexes(create_unrecorded_sdk("main"), indexed_table, True)
 
 
 if __name__ == "__main__":

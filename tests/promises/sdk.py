@@ -133,6 +133,7 @@ class Sdk:
         self, endpoints: Endpoints, signer: Signer, clock: VectorClock, seed: str, save_call: Callable[[Call], None]
     ) -> None:
         self.header_weights = dict(HEADER_FORMAT_WEIGHTS)
+        self.extra_headers: dict[str, str] = {}
         self.endpoints = endpoints
         self.signer = signer
         self.clock = clock
@@ -189,6 +190,7 @@ class Sdk:
         body = json.dumps(attempt.request).encode()
         headers = {
             **attempt.headers,
+            **self.extra_headers,
             "host": attempt.endpoint,
             "content-type": "application/x-amz-json-1.0",
             "x-amz-target": f"DynamoDB_20120810.{operation}",

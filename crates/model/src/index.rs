@@ -6,9 +6,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ValidationError, format_excerpt};
+use crate::key::split_key;
 use crate::node::tag;
 use crate::schema::{KeyTerm, MAX_HASH_KEY_BYTES, MAX_SORT_KEY_BYTES, validate_query_filter};
-use crate::{Condition, Item, Key, KeyAttribute, KeyRange, KeySchema, TableId, build_key};
+use crate::value::format_scalar;
+use crate::{Condition, Item, Key, KeyAttribute, KeyFormat, KeyRange, KeySchema, TableId, build_key};
 
 const ESCAPED_ZERO: [u8; 2] = [0, u8::MAX];
 /// Below every byte and every escaped zero, so a value precedes the values that it is a prefix of.
@@ -231,6 +233,29 @@ impl IndexSchema {
     }
 }
 
+/// Returns the values of the first `attributes` that `encoded` has completely, or `None` if it has none.
+fn format_attributes(attributes: &[KeyAttribute], mut encoded: &[u8]) -> Option<String> {
+    let values = attributes.iter().map_while(|attribute| {
+        let length = encoded.array_windows().position(|bytes| *bytes == TERMINATOR)?;
+        let mut payload = encoded[..length].to_vec();
+        encoded = &encoded[length + TERMINATOR.len()..];
+        let mut is_after_zero = false;
+        payload.retain(|&byte| !std::mem::replace(&mut is_after_zero, byte == 0));
+        Some(format_scalar(attribute.key_type.get_tag(), &payload))
+    });
+    values.reduce(|text, value| format!("{text}, {value}"))
+}
+
+impl KeyFormat for IndexSchema {
+    fn format_hash_key(&self, key: &[u8]) -> Option<String> {
+        format_attributes(&self.hash_attributes, split_key(key)?.0)
+    }
+
+    fn format_sort_key(&self, key: &[u8]) -> Option<String> {
+        format_attributes(&self.sort_attributes, split_key(key)?.1)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -269,6 +294,15 @@ mod tests {
         let [left, right] = [["ab", "c", "n"], ["a", "bc", "n"]]
             .map(|strings| build_entry_key(strings, r#""price":{"N":"1"}"#).unwrap());
         assert_ne!(get_hash_prefix(&left), get_hash_prefix(&right));
+    }
+
+    #[test]
+    fn test_entry_key_is_shown_as_its_attributes() {
+        let schema = build_schema(IndexProjection::All);
+        let key = build_entry_key(["north", "sword", r"a\u0000b"], r#""price":{"N":"-1.5"}"#).unwrap();
+        assert_eq!(schema.format_hash_key(&key).as_deref(), Some("north, sword"));
+        assert_eq!(schema.format_sort_key(&key).as_deref(), Some("a\0b, -1.5"));
+        assert_eq!(schema.format_sort_key(get_hash_prefix(&key)), None);
     }
 
     #[test]

@@ -34,6 +34,6 @@ pub use json::{parse_json, write_json_string};
 pub use key::{Direction, KeyPosition, KeyRange, POSITION_BYTES, TableId, build_key, get_hash_prefix, get_next_key};
 pub use key_bytes::Key;
 pub use key_map::{KeyMap, KeyMapEntry, KeyMapRange, SharedKeyMap};
-pub use schema::{KeyAttribute, KeySchema, KeyType};
+pub use schema::{KeyAttribute, KeyFormat, KeySchema, KeyType};
 pub use value::{OwnedValue, Value};
 pub use write::{Change, WriteAction, WriteFailure, WriteKind};

@@ -133,18 +133,6 @@ impl KeySchema {
         )
     }
 
-    /// Returns the hash key value of `key` for display, or `None` if `key` is a boundary without one.
-    pub fn format_hash_key(&self, key: &[u8]) -> Option<String> {
-        let (hash_key, _) = split_key(key).filter(|(hash_key, _)| !hash_key.is_empty())?;
-        Some(format_scalar(self.hash_key.key_type.get_tag(), hash_key))
-    }
-
-    /// Returns the sort key value of `key` for display, or `None` if `key` has none.
-    pub fn format_sort_key(&self, key: &[u8]) -> Option<String> {
-        let (_, sort_key) = split_key(key).filter(|(_, sort_key)| !sort_key.is_empty())?;
-        Some(format_scalar(self.sort_key.as_ref()?.key_type.get_tag(), sort_key))
-    }
-
     /// Checks that the `filter` of a Query names no key attribute.
     pub fn validate_query_filter(&self, filter: &Condition) -> Result<()> {
         validate_query_filter(self.iterate_attributes(), filter)
@@ -194,6 +182,27 @@ impl KeySchema {
             tag::BEGINS_WITH => KeyRange::from_prefix(&key),
             _ => KeyRange { end: get_next_key(&key), start: key },
         })
+    }
+}
+
+/// Shows stored keys to an operator.
+pub trait KeyFormat {
+    /// Returns the hash key value of `key`, or `None` if `key` is a boundary without one.
+    fn format_hash_key(&self, key: &[u8]) -> Option<String>;
+
+    /// Returns the sort key value of `key`, or `None` if `key` has none.
+    fn format_sort_key(&self, key: &[u8]) -> Option<String>;
+}
+
+impl KeyFormat for KeySchema {
+    fn format_hash_key(&self, key: &[u8]) -> Option<String> {
+        let (hash_key, _) = split_key(key).filter(|(hash_key, _)| !hash_key.is_empty())?;
+        Some(format_scalar(self.hash_key.key_type.get_tag(), hash_key))
+    }
+
+    fn format_sort_key(&self, key: &[u8]) -> Option<String> {
+        let (_, sort_key) = split_key(key).filter(|(_, sort_key)| !sort_key.is_empty())?;
+        Some(format_scalar(self.sort_key.as_ref()?.key_type.get_tag(), sort_key))
     }
 }
 

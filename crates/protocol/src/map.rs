@@ -1,7 +1,7 @@
 //! The cluster map: nodes, groups and tables. The controller owns it, and every node has a copy that may be stale.
 
 use crate::{GroupId, NodeId, PeerAddress, TableSettings};
-use coppicedb_model::{KeySchema, TableId};
+use coppicedb_model::{KeyFormat, KeySchema, TableId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
@@ -258,6 +258,14 @@ impl ClusterMap {
     /// Returns the groups that can hold leaves.
     pub fn iterate_active_data_groups(&self) -> impl Iterator<Item = &GroupRecord> {
         self.groups.values().filter(|group| group.is_active && group.id != GroupId::CONTROLLER)
+    }
+
+    /// Returns how the keys of `table` are shown, which can be the hidden table of an index.
+    pub fn get_key_format<'a>(&'a self, table: &'a TableRecord) -> &'a dyn KeyFormat {
+        match self.feeds.get_feed(table.id).map(|feed| &feed.definition.schema) {
+            Some(crate::FeedSchema::Index(index)) => index,
+            _ => &table.key_schema,
+        }
     }
 
     /// Returns the split thresholds of a table.

@@ -39,6 +39,26 @@ pub enum Variant {
     NonCommuting,
 }
 
+/// A secondary index on the id of each item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum IndexKind {
+    /// A global index that projects only the keys.
+    KeysOnly,
+    /// A global index that projects every attribute.
+    All,
+    /// A local index that projects only the keys. It needs a new table.
+    Local,
+}
+
+/// The `ConsistentRead` of the queries of an index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum IndexReads {
+    /// False.
+    Eventual,
+    /// True, which DynamoDB allows only for a local index.
+    Consistent,
+}
+
 /// A part of a benchmark that can run alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Phase {
@@ -92,6 +112,12 @@ pub struct BenchArguments {
     /// A variation of the workload.
     #[arg(long, env = "COPPICE_BENCH_VARIANT")]
     pub variant: Option<Variant>,
+    /// Gives the tables an index of item ids. The create phase adds a global one to an existing table, and waits for it.
+    #[arg(long, env = "COPPICE_BENCH_INDEX")]
+    pub index: Option<IndexKind>,
+    /// Adds two queries of that index, for the owner of an item, to every 100 requests of `purlane` and `viral`.
+    #[arg(long, env = "COPPICE_BENCH_INDEX_READS", requires = "index")]
+    pub index_reads: Option<IndexReads>,
     /// Drops the reads of `purlane` and `viral`.
     #[arg(long, env = "COPPICE_BENCH_WRITES_ONLY")]
     pub writes_only: bool,
@@ -202,6 +228,7 @@ impl BenchArguments {
         }
         let has_purlane_mix = matches!(workload, Workload::Purlane | Workload::Viral);
         ensure!(!self.writes_only || has_purlane_mix, "--writes-only does not apply to workload={name}");
+        ensure!(self.index_reads.is_none() || has_purlane_mix, "--index-reads does not apply to workload={name}");
         let is_game = has_purlane_mix || workload == Workload::HotItem;
         ensure!(!self.write_ahead || is_game, "--write-ahead does not apply to workload={name}");
         let has_write_rate = !self.write_rate.is_empty();

@@ -24,7 +24,7 @@ mod schedule;
 mod threads;
 mod timer;
 
-pub use arguments::{BenchArguments, Phase, Variant, Workload};
+pub use arguments::{BenchArguments, IndexKind, IndexReads, Phase, Variant, Workload};
 pub use bench::{Progress, run_bench, run_bench_with_progress};
 pub use report::{
     ErrorCounts, Headline, HistorySummary, Latencies, RequestClass, StepSummary, Summary, TimelineEntry, Verification,

@@ -10,7 +10,7 @@ use super::{
         TableSize, Tree, TreeOutline, TreePartition, TreeSummary,
     },
 };
-use coppicedb_model::{Key, KeyPosition, KeyRange, KeySchema, TableId};
+use coppicedb_model::{Key, KeyFormat, KeyPosition, KeyRange, TableId};
 use coppicedb_protocol::{
     AttemptId, ClusterMap, GroupCommand, GroupId, Inspection, InspectionRequest, PartitionId, PartitionKind,
     PartitionView, TableRecord, compute_load,
@@ -95,7 +95,7 @@ fn add_to_buckets(buckets: &mut [KeyRangeBucket], leaf: &PartitionView) {
     }
 }
 
-pub(super) fn build_partition(schema: Option<&KeySchema>, group_id: GroupId, view: PartitionView) -> TreePartition {
+pub(super) fn build_partition(schema: Option<&dyn KeyFormat>, group_id: GroupId, view: PartitionView) -> TreePartition {
     let (start_fraction, end_fraction) = compute_fractions(&view.range);
     let schema = schema.filter(|_| view.kind == PartitionKind::Range);
     TreePartition {
@@ -232,7 +232,7 @@ impl Collector {
     pub fn build_response(mut self) -> AdminResponse {
         let unavailable_groups = self.unanswered_groups.iter().copied().collect();
         let table = self.table.as_ref().map(|table| table.name.clone()).unwrap_or_default();
-        let schema = self.table.as_ref().map(|table| &table.key_schema);
+        let schema = self.table.as_ref().map(|table| self.map.get_key_format(table));
         let build_partitions = |partitions: Vec<(GroupId, PartitionView)>| {
             partitions.into_iter().map(|(group_id, view)| build_partition(schema, group_id, view)).collect()
         };
@@ -274,7 +274,7 @@ impl Collector {
         let entries = self.key_rates.iter().filter(|((is_hash, _), _)| *is_hash == is_hash_key);
         let mut rates: Vec<KeyRate> = entries
             .filter_map(|((_, key), &(write_rate, read_rate))| {
-                let schema = &self.table.as_ref()?.key_schema;
+                let schema = self.map.get_key_format(self.table.as_ref()?);
                 let hash_key = schema.format_hash_key(key)?;
                 let sort_key = schema.format_sort_key(key);
                 Some(KeyRate { hash_key, sort_key, write_rate, read_rate })

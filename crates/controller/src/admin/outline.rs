@@ -5,7 +5,7 @@
 
 use super::inspection::{build_partition, compute_fractions};
 use super::types::{OutlineRow, OutlineRowKind};
-use coppicedb_model::{KeyPosition, KeySchema, get_hash_prefix};
+use coppicedb_model::{KeyFormat, KeyPosition, get_hash_prefix};
 use coppicedb_protocol::{GroupId, PartitionKind, PartitionView};
 use rustc_hash::FxBuildHasher;
 use std::collections::BTreeSet;
@@ -83,7 +83,7 @@ fn list_children(leaves: &[Leaf], is_root: bool) -> Vec<Subtree<'_>> {
     .collect()
 }
 
-fn build_row(schema: Option<&KeySchema>, subtree: &Subtree<'_>, level: u32) -> OutlineRow {
+fn build_row(schema: Option<&dyn KeyFormat>, subtree: &Subtree<'_>, level: u32) -> OutlineRow {
     let leaves = || subtree.leaves.iter().map(|(_, leaf)| leaf);
     let (group_id, first) = &subtree.leaves[0];
     let range_schema = schema.filter(|_| first.kind == PartitionKind::Range);
@@ -108,7 +108,7 @@ fn build_row(schema: Option<&KeySchema>, subtree: &Subtree<'_>, level: u32) -> O
 /// Returns the visible rows in depth-first order, and whether [`MAX_ROW_COUNT`] kept a row of `expanded_ids` collapsed.
 /// `leaves` is in key order.
 pub(super) fn build_rows(
-    schema: Option<&KeySchema>,
+    schema: Option<&dyn KeyFormat>,
     leaves: &[Leaf],
     expanded_ids: &BTreeSet<String>,
 ) -> (Vec<OutlineRow>, bool) {

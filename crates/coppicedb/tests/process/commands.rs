@@ -115,10 +115,14 @@ fn test_drained_node_can_be_removed() {
 fn test_bench_verifies_and_prints_json_summary() {
     let cluster = Cluster::start_default();
     let endpoints = cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
-    let arguments = format!("bench purlane --endpoints {endpoints} --players 50 --rate 500 --duration 3");
-    let summary: Value =
-        serde_json::from_str(cluster.sandbox.expect_success(&arguments).lines().last().unwrap()).unwrap();
-    assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+    // The second run adds its index to the table of the first.
+    for flags in ["", "--index all --index-reads consistent"] {
+        let arguments = format!("bench purlane --endpoints {endpoints} --players 50 --rate 500 --duration 3 {flags}");
+        let summary: Value =
+            serde_json::from_str(cluster.sandbox.expect_success(&arguments).lines().last().unwrap()).unwrap();
+        assert_eq!((&summary["verified"], &summary["violation_count"]), (&json!(true), &json!(0)));
+        assert_eq!(summary["steps"][0]["classes"].get("index_query").is_some(), !flags.is_empty());
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Key order, key validation and key conditions.
 
-use coppicedb_model::{Condition, Key, KeyAttribute, KeySchema, KeyType, TableId, get_hash_prefix};
+use coppicedb_model::{Condition, Key, KeyAttribute, KeyFormat, KeySchema, KeyType, TableId, get_hash_prefix};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use serde_json::{Value, json};

@@ -8,14 +8,15 @@ mod connection;
 mod error;
 mod signing;
 mod stream;
+mod tables;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use buffer::PooledBuffer;
 pub(crate) use connection::Endpoint;
@@ -40,7 +41,6 @@ const SETUP_MAX_ATTEMPTS: u32 = 1000;
 const SETUP_FALLBACK_ATTEMPT: u32 = 4;
 /// The type of a try's error for a [`TlsError`]. It is caused by the flags, so a set-up call is not retried.
 const TLS_ERROR_NAME: &str = "TlsError";
-const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The reusable buffers of one call.
 #[derive(Default)]
@@ -125,31 +125,6 @@ impl Client {
         let mut exchange = Exchange::from_json(body);
         self.call_until_timeout(operation, &mut exchange).await?;
         exchange.parse_response()
-    }
-
-    /// Creates a table with the string keys `pk` and `sk` unless it exists, and waits until it is active.
-    pub async fn create_table(&self, table: &str) -> Result<()> {
-        let request = json!({
-            "TableName": table,
-            "AttributeDefinitions": (["pk", "sk"].map(|name| json!({"AttributeName": name, "AttributeType": "S"}))),
-            "KeySchema": [{"AttributeName": "pk", "KeyType": "HASH"}, {"AttributeName": "sk", "KeyType": "RANGE"}],
-            "BillingMode": "PAY_PER_REQUEST",
-        });
-        if let Err(error) = self.call_with_json("CreateTable", &request).await
-            && !matches!(error.downcast_ref(), Some(CallError::Rejected { name, .. }) if name == "ResourceInUseException")
-        {
-            return Err(error.context(format!("cannot create table={table}")));
-        }
-        let deadline = Instant::now() + self.context.arguments.setup_timeout;
-        loop {
-            let description = self.call_with_json("DescribeTable", &json!({"TableName": table})).await?;
-            let status = &description["Table"]["TableStatus"];
-            if status == "ACTIVE" {
-                return Ok(());
-            }
-            ensure!(Instant::now() < deadline, "table={table} still has status={status} after --setup-timeout");
-            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
-        }
     }
 
     async fn call_with_retries(

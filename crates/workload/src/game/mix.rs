@@ -9,6 +9,8 @@ use crate::arguments::{BenchArguments, Variant, Workload};
 pub(crate) enum Action {
     GetItem,
     QueryInventory,
+    /// Looks the id of an item up in an index.
+    FindOwner,
     /// Reads two items each of two players at one point in time.
     ViewTrade,
     UpdateItem,
@@ -38,7 +40,7 @@ pub(crate) enum Action {
 
 impl Action {
     pub fn is_read(self) -> bool {
-        matches!(self, Self::GetItem | Self::QueryInventory | Self::ViewTrade | Self::MarketRead)
+        matches!(self, Self::GetItem | Self::QueryInventory | Self::FindOwner | Self::ViewTrade | Self::MarketRead)
     }
 }
 
@@ -74,7 +76,7 @@ pub(crate) struct Mix {
 
 impl Mix {
     pub fn new(workload: Workload, arguments: &BenchArguments) -> Self {
-        let entries = match workload {
+        let mut entries = match workload {
             Workload::Load => vec![(Action::Fill, 1, u32::from(arguments.batch_size))],
             Workload::HotItem if arguments.variant == Some(Variant::Mixed) => {
                 [MARKET_TRANSACTIONS, MARKET_PLAIN_OPERATIONS].concat()
@@ -83,6 +85,7 @@ impl Mix {
             _ if arguments.writes_only => PURLANE_WRITES.to_vec(),
             _ => [PURLANE_READS, PURLANE_WRITES].concat(),
         };
+        entries.extend(arguments.index_reads.map(|_| (Action::FindOwner, 2, 0)));
         let cycle: Vec<Action> =
             entries.iter().flat_map(|&(action, count, _)| std::iter::repeat_n(action, count as usize)).collect();
         let write_count: u32 = entries.iter().map(|(_, count, write_count)| count * write_count).sum();

@@ -238,7 +238,7 @@ impl Planner {
             }
             Action::ViralWrite => self.add_viral_write(plan),
             Action::Fill => self.add_fill_batch(plan)?,
-            Action::GetItem | Action::QueryInventory | Action::ViewTrade | Action::MarketRead => {
+            Action::GetItem | Action::QueryInventory | Action::FindOwner | Action::ViewTrade | Action::MarketRead => {
                 unreachable!("action={action:?} is a read")
             }
         }

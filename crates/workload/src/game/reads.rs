@@ -10,6 +10,7 @@ use super::query::InventoryQuery;
 use super::record::{Record, SlotState, decode_account, decode_slot};
 use super::request::{append_list, append_table_and_key};
 use super::traffic::GameTraffic;
+use crate::arguments::{IndexKind, IndexReads};
 use crate::client::Exchange;
 use crate::report::{Completion, RequestClass, RequestResult};
 
@@ -17,6 +18,12 @@ use crate::report::{Completion, RequestClass, RequestResult};
 struct GetResponse<'a> {
     #[serde(rename = "Item", borrow)]
     record: Option<Record<'a>>,
+}
+
+#[derive(Deserialize)]
+struct IndexResponse<'a> {
+    #[serde(rename = "Items", borrow)]
+    records: Vec<Record<'a>>,
 }
 
 #[derive(Deserialize)]
@@ -101,6 +108,39 @@ impl GameTraffic {
                 return completion;
             }
         }
+    }
+
+    /// A consistent read must return exactly the slot that has had the item throughout, with its current version.
+    pub(super) async fn find_owner(&self, exchange: &mut Exchange) -> Completion {
+        let arguments = &self.client.context.arguments;
+        let index = arguments.index.expect("--index-reads requires --index");
+        let is_consistent = arguments.index_reads == Some(IndexReads::Consistent);
+        let slot_index = self.planner.borrow_mut().sample_slot();
+        let (key, state) = (self.begin_read(slot_index).key, self.planner.borrow().inventory.get_state(slot_index));
+        let (body, item_id) = (exchange.start_body(), state.item_id);
+        append!(body, r#"{{"TableName":"{}","#, self.population.get_table(key.holder));
+        append!(body, r#""IndexName":"{}","ConsistentRead":{is_consistent},"#, index.get_index_name());
+        append!(body, r#""ExpressionAttributeValues":{{":id":{{"N":"{item_id}"}}"#);
+        if index == IndexKind::Local {
+            append!(
+                body,
+                r#",":pk":{{"S":"{}"}}}},"KeyConditionExpression":"pk = :pk AND item_id = :id"}}"#,
+                key.holder
+            );
+        } else {
+            body.push_str(r#"},"KeyConditionExpression":"item_id = :id"}"#);
+        }
+        self.call_and_check(RequestClass::IndexQuery, "Query", exchange, |exchange| {
+            let records = exchange.parse_response::<IndexResponse>()?.records;
+            let keys = records.iter().map(Record::parse_key).collect::<Result<Vec<_>>>()?;
+            if is_consistent && !state.is_empty() && self.planner.borrow().inventory.is_settled_at(slot_index, state) {
+                ensure!(keys == [key], "stale index: item_id={item_id} of {key:?} has entries with keys={keys:?}");
+                let is_current = index != IndexKind::All || decode_slot(key, records.first())? == state;
+                ensure!(is_current, "stale index: the entry of {key:?} differs from {state:?}");
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// Each key of a Query is a separate read, so a slot whose key changes meanwhile may have two items or none.

@@ -209,6 +209,7 @@ impl Traffic for GameTraffic {
         Some(match action {
             Action::GetItem => self.get_item(exchange).await,
             Action::QueryInventory => self.query_inventory(exchange).await,
+            Action::FindOwner => self.find_owner(exchange).await,
             Action::ViewTrade => self.view_trade(exchange).await,
             Action::MarketRead => self.get_market(exchange).await,
             _ => self.execute_write(self.begin_write(action)?, exchange).await,

@@ -20,6 +20,8 @@ pub enum RequestClass {
     GetItem,
     /// Query of a whole inventory, with all of its pages.
     Query,
+    /// Query of a secondary index.
+    IndexQuery,
     /// TransactGetItems.
     TransactGet,
     /// UpdateItem.
@@ -43,6 +45,7 @@ impl RequestClass {
             Self::GetItem | Self::UpdateItem | Self::PutItem | Self::DeleteItem | Self::ViralWrite => 10.0,
             Self::TransactGet | Self::TransactWrite => 25.0,
             Self::Query | Self::BatchWrite => 50.0,
+            Self::IndexQuery => 150.0,
         };
         local_limit_ms + ROUND_TRIPS_PER_REQUEST * round_trip_ms
     }

@@ -2,7 +2,7 @@
 
 use crate::report::format_count;
 use coppicedb_backup::format_unix_time;
-use coppicedb_model::{Key, TableId};
+use coppicedb_model::{Key, KeyFormat, TableId};
 use coppicedb_node::Salvage;
 use serde::Serialize;
 use std::collections::BTreeMap;

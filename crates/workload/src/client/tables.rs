@@ -1,0 +1,108 @@
+//! Creates the tables of a benchmark, with the index that `--index` selects.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, ensure};
+use serde_json::{Value, json};
+
+use super::{CallError, Client};
+use crate::arguments::IndexKind;
+
+const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+impl IndexKind {
+    pub(crate) fn get_index_name(self) -> &'static str {
+        match self {
+            Self::KeysOnly => "owners",
+            Self::All => "items",
+            Self::Local => "local-items",
+        }
+    }
+
+    /// Returns the parameter of CreateTable that lists such an index.
+    fn get_parameter_name(self) -> &'static str {
+        if self == Self::Local { "LocalSecondaryIndexes" } else { "GlobalSecondaryIndexes" }
+    }
+
+    fn build_definition(self) -> Value {
+        let key_names: &[&str] = if self == Self::Local { &["pk", "item_id"] } else { &["item_id"] };
+        let projection = json!({"ProjectionType": if self == Self::All { "ALL" } else { "KEYS_ONLY" }});
+        json!({"IndexName": self.get_index_name(), "KeySchema": build_key_schema(key_names), "Projection": projection})
+    }
+
+    fn find_description(self, table: &Value) -> Option<&Value> {
+        table[self.get_parameter_name()].as_array()?.iter().find(|index| index["IndexName"] == self.get_index_name())
+    }
+}
+
+fn build_key_schema(names: &[&str]) -> Value {
+    names.iter().zip(["HASH", "RANGE"]).map(|(name, role)| json!({"AttributeName": name, "KeyType": role})).collect()
+}
+
+fn define_attributes(names: &[&str]) -> Value {
+    let get_type = |name| if name == "item_id" { "N" } else { "S" };
+    names.iter().map(|&name| json!({"AttributeName": name, "AttributeType": get_type(name)})).collect()
+}
+
+impl Client {
+    async fn describe_table(&self, table: &str) -> Result<Value> {
+        Ok(self.call_with_json("DescribeTable", &json!({"TableName": table})).await?["Table"].take())
+    }
+
+    /// Creates `table` and its index unless they exist, and waits until both are active.
+    pub async fn create_table(&self, table: &str) -> Result<()> {
+        let index = self.context.arguments.index;
+        let mut request = json!({
+            "TableName": table,
+            "AttributeDefinitions": define_attributes(&["pk", "sk"]),
+            "KeySchema": build_key_schema(&["pk", "sk"]),
+            "BillingMode": "PAY_PER_REQUEST",
+        });
+        if let Some(index) = index {
+            request["AttributeDefinitions"] = define_attributes(&["pk", "sk", "item_id"]);
+            request[index.get_parameter_name()] = json!([index.build_definition()]);
+        }
+        if let Err(error) = self.call_with_json("CreateTable", &request).await
+            && !matches!(error.downcast_ref(), Some(CallError::Rejected { name, .. }) if name == "ResourceInUseException")
+        {
+            return Err(error.context(format!("cannot create table={table}")));
+        }
+        let deadline = Instant::now() + self.context.arguments.setup_timeout;
+        loop {
+            let status = &self.describe_table(table).await?["TableStatus"];
+            if status == "ACTIVE" {
+                break;
+            }
+            ensure!(Instant::now() < deadline, "table={table} still has status={status} after --setup-timeout");
+            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
+        }
+        match index {
+            Some(index) => self.add_index(table, index).await,
+            None => Ok(()),
+        }
+    }
+
+    /// The wait has no timeout, because a backfill takes as long as its table is large.
+    async fn add_index(&self, table: &str, index: IndexKind) -> Result<()> {
+        let mut update_result = Ok(());
+        if index.find_description(&self.describe_table(table).await?).is_none() {
+            ensure!(index != IndexKind::Local, "table={table} has no local index; name a new table with --tables");
+            let request = json!({
+                "TableName": table,
+                "AttributeDefinitions": define_attributes(&["item_id"]),
+                "GlobalSecondaryIndexUpdates": [{"Create": index.build_definition()}],
+            });
+            // It fails if another process has just added the index.
+            update_result = self.call_with_json("UpdateTable", &request).await.map(drop);
+        }
+        while let Some(description) = index.find_description(&self.describe_table(table).await?) {
+            if description["IndexStatus"] != "CREATING" {
+                return Ok(());
+            }
+            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
+        }
+        update_result
+            .and(Err(anyhow::anyhow!("it was deleted")))
+            .with_context(|| format!("cannot add an index to table={table}"))
+    }
+}
