@@ -12,7 +12,7 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, TableId, WriteAction, WriteFailure, WriteKind};
+use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
 use coppicedb_protocol::{
     AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, ItemWrite, Keys, LeaderContext, LeaderOutput,
     LedgerWrite, Limit, MAX_TRANSACTION_BYTES, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
@@ -205,11 +205,14 @@ impl<'a> Preparer<'a> {
 
     fn can_join_holders(&mut self, context: &mut LeaderContext<'_>, write: &ItemWrite) -> bool {
         let store = &mut *context.store;
-        let mut feeds = context.map.feeds.iterate_table_feeds(TableId::from_key(&write.key));
         match write.action.kind {
-            // A put that supersedes another would leave no record of it, and a restore with half of its transaction.
-            WriteKind::Put(_) if self.group.change_log.is_logging() => false,
-            WriteKind::Put(_) if feeds.any(|feed| feed.is_open_stream()) => false,
+            // A put that supersedes another would leave no record of it. A restore, a stream or a snapshot page would then
+            // have half of its transaction.
+            WriteKind::Put(_)
+                if self.group.change_log.is_logging() || context.map.feeds.is_captured_key(&write.key) =>
+            {
+                false
+            }
             WriteKind::Put(_) => {
                 self.group.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
             }

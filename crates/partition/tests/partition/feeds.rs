@@ -233,12 +233,15 @@ fn test_change_after_the_end_of_a_stream_has_a_higher_sequence() {
 }
 
 #[test]
-fn test_put_follows_no_prepared_put_on_a_table_with_a_stream() {
-    let (cluster, key) = (&mut add_stream(None), create_key("player", 0));
-    let holder = cluster.prepare_write(create_put(&key, 1));
-    let other_votes = GroupRequest::OtherVotes { attempt: holder, keys: [key.clone()].into(), timestamp: Timestamp(1) };
-    cluster.execute_request(ROOT, other_votes).unwrap();
-    let attempt = cluster.issue_attempt_id();
-    let request_id = cluster.submit_prepare(attempt, create_put(&key, 2));
-    assert_eq!(cluster.take_vote(request_id), None);
+fn test_put_follows_no_prepared_put_on_a_table_with_a_feed() {
+    for cluster in &mut [add_index(Cluster::new()), add_stream(None)] {
+        let key = create_key("player", 0);
+        let holder = cluster.prepare_write(create_put(&key, 1));
+        let other_votes =
+            GroupRequest::OtherVotes { attempt: holder, keys: [key.clone()].into(), timestamp: Timestamp(1) };
+        cluster.execute_request(ROOT, other_votes).unwrap();
+        let attempt = cluster.issue_attempt_id();
+        let request_id = cluster.submit_prepare(attempt, create_put(&key, 2));
+        assert_eq!(cluster.take_vote(request_id), None);
+    }
 }

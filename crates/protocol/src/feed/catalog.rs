@@ -100,11 +100,6 @@ impl FeedRecord {
         let lengths = self.unfilled_ranges.iter().map(|range| get_position(&range.end) - get_position(&range.start));
         (1.0 - lengths.sum::<f64>()).clamp(0.0, 1.0)
     }
-
-    /// Returns whether the feed is a stream that still gets records.
-    pub fn is_open_stream(&self) -> bool {
-        matches!(self.definition.schema, FeedSchema::Stream(_)) && self.get_end_sequence().is_none()
-    }
 }
 
 /// The feeds that are not deleted.
