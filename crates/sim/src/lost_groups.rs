@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, RecoveredGroup, UncertainRange};
-use coppicedb_model::{KeyPosition, TableId};
+use coppicedb_model::{KeyFormat, KeyPosition, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResponse, GroupId, NodeId, PartitionKind, TransactionResult};
 use fastrand::Rng;
 use futures::future::{join, join_all, try_join4};

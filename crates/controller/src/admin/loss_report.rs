@@ -1,7 +1,7 @@
 //! The response to [`crate::AdminRequest::RecoverGroups`].
 
 use super::inspection::compute_fractions;
-use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_model::{Key, KeyFormat, KeyRange, TableId};
 use coppicedb_protocol::{ClusterMap, GroupId, LossReport};
 use serde::{Deserialize, Serialize};
 

@@ -138,7 +138,7 @@ impl<'a> PairedItems<'a> {
     /// Returns `None` unless one page has all of `range`.
     async fn read_entries(&self, range: KeyRange) -> Result<Option<Vec<Item>>> {
         let request =
-            ScanRequest { range, direction: Direction::Forward, max_item_count: 1_000, max_size_bytes: 1 << 20 };
+            ScanRequest { range, direction: Direction::Forward, max_item_count: 1_000, max_size_bytes: 24 << 10 };
         match self.host.execute_request(ClientRequest::Query(request, 1)).await {
             Ok(ClientResponse::Page(page)) if !page.is_limit_reached => {
                 page.items.iter().map(|item| decode_entry(&FeedValue::from_item(item))).collect::<Result<_>>().map(Some)
