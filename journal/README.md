@@ -272,6 +272,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [882](decisions/882-repair-of-weakened-tests.md) The repair of five weakened tests
 - [894](decisions/894-incremental-imports.md) An incremental import writes through fenced transactions
 - [870](decisions/870-secondary-indexes.md) Secondary indexes as asynchronous feeds
+- [895](decisions/895-explaining-slow-requests.md) A slow request is explained afterwards, from the router's slow calls
 
 ## Bugs
 

@@ -5,6 +5,8 @@ import re
 import subprocess
 from pathlib import Path
 
+from mypy_boto3_dynamodb import DynamoDBClient
+
 from cluster import Cluster
 
 DIRECTORY = Path(__file__).parents[2] / "packaging" / "monitoring"
@@ -26,7 +28,8 @@ def test_dashboard_queries_are_valid(tmp_path: Path) -> None:
     subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
 
 
-def test_node_exports_every_metric_that_is_used(cluster: Cluster, table: str) -> None:
+def test_node_exports_every_metric_that_is_used(cluster: Cluster, clients: list[DynamoDBClient], table: str) -> None:
+    clients[1].scan(TableName=table)
     used_names = set(re.findall(r"coppice_(\w+)", RULES + " ".join(QUERIES)))
     # Only a node with TLS has a certificate.
     assert used_names - cluster.nodes[1].read_metrics().keys() == {"tls_certificate_expiry_time_seconds"}

@@ -40,7 +40,7 @@ test("test_failing_and_stopped_backups_are_shown", async (context) => {
 
   runCommand("stop");
   await waitForText(page, "#totals", new RegExp(`Backup stopped, restorable to${UTC_TIME}`));
-  await waitForText(page, "#health", "Healthy");
+  await waitForText(page, "#health", "Backup stopped");
 });
 
 test("test_hung_backup_is_shown", async (context) => {

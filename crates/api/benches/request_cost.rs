@@ -2,8 +2,8 @@
 //! work. Linux only. Run `cargo bench -p coppicedb-api`; a further argument selects operations by name.
 
 use coppicedb_api::{
-    AccessKey, Backend, CredentialStore, DatedStream, Operation, OtherRequest, OtherResponse, Server, ServerConfig,
-    Signer, TableStatistics,
+    AccessKey, Backend, CredentialStore, DatedStream, OtherRequest, OtherResponse, Server, ServerConfig, Signer,
+    TableStatistics,
 };
 use coppicedb_model::{Item, KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
@@ -88,7 +88,7 @@ impl Backend for ConstantBackend {
         OtherResponse { status: 200, content_type: "text/plain", headers: &[], body }
     }
 
-    fn record_request(&self, _: Operation, _: Option<&'static str>, _: Duration) {}
+    fn record_request(&self, _: &coppicedb_api::RequestRecord) {}
 }
 
 /// About 2 KB in 40 values, some of them nested.

@@ -1,10 +1,10 @@
 //! What the API needs from the node that it runs in.
 
-use crate::{AuditLog, Operation, Permissions};
+use crate::{AuditLog, Permissions, RequestRecord};
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, GroupId, REQUEST_TIMEOUT, TableRecord};
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 use tokio::time::Instant;
 
 /// A node, as one API thread sees it. Neither the implementation nor its futures need to be `Send`.
@@ -78,8 +78,8 @@ pub trait Backend: 'static {
     /// Notes that the request which the calling task serves has a valid signature, or needs none.
     fn record_authentication(&self) {}
 
-    /// Records a completed DynamoDB request. `error_name` is the error type, such as `ThrottlingException`.
-    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration);
+    /// Records a completed DynamoDB request.
+    fn record_request(&self, record: &RequestRecord);
 }
 
 /// The size figures that `DescribeTable` reports.

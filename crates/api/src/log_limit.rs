@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 /// Admits a burst of lines, and then one in each interval.
 #[derive(Debug)]
-pub(crate) struct LogLimit {
+pub struct LogLimit {
     interval: Duration,
     burst_duration: Duration,
     state: Mutex<State>,
@@ -19,6 +19,7 @@ struct State {
 }
 
 impl LogLimit {
+    /// Starts with the whole burst available.
     pub fn new(burst_count: u32, interval: Duration) -> Self {
         Self { interval, burst_duration: interval * burst_count, state: Mutex::default() }
     }

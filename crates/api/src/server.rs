@@ -9,7 +9,7 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::operations::execute_operation;
-use crate::request_context::RequestContext;
+use crate::request_context::{RequestContext, RequestRecord};
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{AuditLog, Backend, CredentialStore, Operation, OtherRequest, Permissions};
@@ -172,11 +172,12 @@ impl<B: Backend> Server<B> {
             Ok(operation) => operation,
             Err(error) => return self.write_error(&error, response),
         };
-        let request_id = self.generate_request_id();
+        let (request_id, receive_duration) = (self.generate_request_id(), received_at.elapsed());
+        let mut table_id = None;
         let result = match self.admit_request(operation, request).await {
             Ok(permissions) => {
-                let context = RequestContext { id: request_id, received_at, permissions };
-                if request.is_gzip {
+                let context = RequestContext { id: request_id, received_at, permissions, table_id: Cell::new(None) };
+                let result = if request.is_gzip {
                     Box::pin(async {
                         let (body, _reservation) = self.decompress_body(request).await?;
                         let request = request.replace_body(&body);
@@ -185,7 +186,9 @@ impl<B: Backend> Server<B> {
                     .await
                 } else {
                     execute_operation(self, operation, request, &context, response.start_body()).await
-                }
+                };
+                table_id = context.table_id.get();
+                result
             }
             Err(error) => {
                 response.closes_connection = !matches!(error.kind, ErrorKind::NotSubmitted | ErrorKind::AccessDenied);
@@ -207,7 +210,16 @@ impl<B: Backend> Server<B> {
                 Some(error.kind.get_name())
             }
         };
-        self.backend.record_request(operation, error_name, received_at.elapsed());
+        let duration = received_at.elapsed();
+        self.backend.record_request(&RequestRecord {
+            id: request_id,
+            operation,
+            table_id,
+            error_name,
+            received_at,
+            receive_duration,
+            duration,
+        });
     }
 
     /// Decides whether a request is decoded. The memory limit is checked before the signature, which costs more.

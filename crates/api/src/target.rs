@@ -80,7 +80,7 @@ impl Operation {
     }
 
     /// Returns whether the operation can change items or tables.
-    pub(crate) fn is_mutation(self) -> bool {
+    pub fn is_mutation(self) -> bool {
         self.get_required_role() > Role::ReadOnly
     }
 

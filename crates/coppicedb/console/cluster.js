@@ -21,6 +21,10 @@ const GROUP_TONES = {
   moving: "info",
   healthy: "good",
 };
+/** A group with a quorum of answering nodes elects a leader within this time. */
+const MAX_ELECTION_MS = 5_000;
+/** When each group was first seen to be unavailable. @type {Map<number, number>} */
+let unavailableSinceMs = new Map();
 const GROUP_HEALTH_ORDER = /** @type {GroupHealth[]} */ (Object.keys(GROUP_TONES));
 
 /** @param {NodeStatus} node */
@@ -34,20 +38,39 @@ export function formatNodeName(status, nodeId) {
   return node ? getAddress(node) : `node ${nodeId}`;
 }
 
-/** @param {ClusterStatus} status @returns {[Tone, string]} */
-function describeHealth(status) {
+/**
+ * Returns the number of groups whose requests fail. A status that began before an election ended also lists that group
+ * as unavailable, although its requests only wait.
+ * @param {ClusterStatus} status
+ */
+function countFailingGroups(status) {
+  const groups = status.groups.filter((group) => group.health === "unavailable");
+  const nowMs = performance.now();
+  unavailableSinceMs = new Map(groups.map(({ id }) => [id, unavailableSinceMs.get(id) ?? nowMs]));
+  const upIds = new Set(status.nodes.filter((node) => node.up).map((node) => node.id));
+  return groups.filter(
+    ({ id, members, waiting_for: awaitedIds }) =>
+      2 * members.filter((nodeId) => upIds.has(nodeId)).length <= members.length ||
+      awaitedIds.length > 0 ||
+      nowMs - (unavailableSinceMs.get(id) ?? nowMs) > MAX_ELECTION_MS,
+  ).length;
+}
+
+/** @param {ClusterStatus} status @param {number} unavailableCount @returns {[Tone, string]} */
+function describeHealth(status, unavailableCount) {
   const downCount = status.nodes.filter((node) => !node.up && !node.is_gateway_only && node.state !== "removed").length;
-  const { unavailable_group_count: unavailableCount, under_replicated_group_count: underReplicatedCount } = status;
+  const { under_replicated_group_count: underReplicatedCount, backup } = status;
   if (unavailableCount > 0) return ["critical", `${formatCount(unavailableCount, "group")} unavailable`];
   if (underReplicatedCount > 0) return ["warning", `${formatCount(underReplicatedCount, "group")} under-replicated`];
   if (downCount > 0) return ["warning", `${formatCount(downCount, "node")} down`];
   if (listBackupProblems(status.backup).length > 0) return ["warning", "Backup failing"];
+  if (backup?.destination && !backup.is_running) return ["warning", "Backup stopped"];
   const degradedCount = status.nodes.filter((node) => node.degradation).length;
   return degradedCount > 0 ? ["warning", `${formatCount(degradedCount, "node")} degraded`] : ["good", "Healthy"];
 }
 
-/** @param {ClusterStatus} status */
-function renderAlerts(status) {
+/** @param {ClusterStatus} status @param {number} failingGroupCount */
+function renderAlerts(status, failingGroupCount) {
   /** @type {Map<number, number[]>} */
   const waitingGroupsByNode = new Map();
   for (const group of status.groups) {
@@ -66,8 +89,8 @@ function renderAlerts(status) {
   if (waitingGroupsByNode.size > alerts.length) {
     alerts.push([`Rejoins wait for ${formatCount(waitingGroupsByNode.size, "node")} in total. See coppice status.`]);
   }
-  if (status.unavailable_group_count > 0) {
-    const groups = formatCount(status.unavailable_group_count, "group");
+  if (failingGroupCount > 0) {
+    const groups = formatCount(failingGroupCount, "group");
     alerts.push([
       createElement("strong", {}, `Requests fail for the keys of ${groups}.`),
       " Start the nodes that are down, with their data. If it is lost, see coppice status.",
@@ -79,10 +102,18 @@ function renderAlerts(status) {
   for (const { message } of (status.history_conflicts ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
   for (const { message } of (status.blocked_moves ?? []).slice(0, MAX_ALERT_COUNT)) alerts.push([message]);
   for (const problem of listBackupProblems(status.backup)) alerts.push([problem]);
-  if (!status.is_controller_available) {
+  if (!status.is_controller_available && failingGroupCount > 0) {
     alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
   }
-  renderInto("alerts", ...alerts.map((content) => createElement("p", { class: "alert critical" }, ...content)));
+  const banners = alerts.map((content) => createElement("p", { class: "alert critical" }, ...content));
+  const downNodes = status.nodes.filter((node) => !node.up && !node.is_gateway_only && node.state !== "removed");
+  if (downNodes.length > 0 && failingGroupCount === 0) {
+    const text = `No answer from ${formatList(downNodes.map(getAddress))}. `;
+    const details = " Every group has a majority of its replicas, and serves. Stop no further node.";
+    const verdict = createElement("strong", {}, "The data is safe.");
+    banners.push(createElement("p", { class: "alert warning" }, text, verdict, details));
+  }
+  renderInto("alerts", ...banners);
 }
 
 /** @param {ClusterStatus} status */
@@ -198,8 +229,9 @@ function renderIndexes({ indexes = [] }) {
 
 /** @param {ClusterStatus} status */
 export function renderCluster(status) {
-  renderInto("health", createBadge(...describeHealth(status)));
-  renderAlerts(status);
+  const failingGroupCount = countFailingGroups(status);
+  renderInto("health", createBadge(...describeHealth(status, failingGroupCount)));
+  renderAlerts(status, failingGroupCount);
   renderTotals(status);
   renderNodes(status);
   renderGroups(status);

@@ -10,6 +10,7 @@ import { renderCluster, renderNodes } from "./cluster.js";
 import { createElement, createNote, getControl, getElement, renderInto } from "./dom.js";
 import { formatInteger, formatTime } from "./format.js";
 import { BUCKET_COUNT, HeatMap } from "./heat_map.js";
+import { addHistory, getHistoryCursor, renderHistory } from "./history.js";
 import { HOT_KEY_COUNT, renderHotKeys } from "./hot_keys.js";
 import { markCurrent, markStale, showError, startProbes } from "./staleness.js";
 import { renderTree } from "./tree.js";
@@ -136,6 +137,7 @@ async function refreshViews() {
       callAdmin("activity"),
       selectedTable && refreshTable(selectedTable),
       refreshTree(),
+      callAdmin("history", { since_unix_seconds: getHistoryCursor() }).then(addHistory),
     ]);
     renderActivity(activity, status);
     if (!status.tables.includes(defaultTable ?? "") && status.tables.includes(activity.busiest_table ?? "")) {
@@ -188,6 +190,7 @@ getElement("collapse").addEventListener("click", () => {
   expandedIds.clear();
   refreshTree().catch(handleError);
 });
+getElement("history-period").addEventListener("change", renderHistory);
 getElement("node-filter").addEventListener("input", () => status && renderNodes(status));
 getElement("table-filter").addEventListener("input", () => status && selectTable(status.tables));
 getElement("table").addEventListener("change", () => (location.hash = getControl("table").value));

@@ -116,6 +116,25 @@ export interface HotKeys extends PartialAnswer {
   items: KeyRate[];
 }
 
+export interface RequestSummary {
+  request_count: number;
+  failure_count: number;
+  p99_ms: number;
+  max_ms: number;
+}
+
+export interface HistorySample {
+  unix_seconds: number;
+  operations: Record<string, RequestSummary>;
+  tables: Record<string, RequestSummary>;
+}
+
+export interface HistoryResponse {
+  unix_seconds: number;
+  samples: HistorySample[];
+  events: { unix_seconds: number; message: string }[];
+}
+
 export interface Activity extends PartialAnswer {
   in_doubt_transactions: { attempt: string; coordinator: number; age_ms: number; group_ids: number[] }[];
   busiest_table?: string;
@@ -126,6 +145,7 @@ export interface Activity extends PartialAnswer {
 export interface Responses {
   status: ClusterStatus;
   activity: Activity;
+  history: HistoryResponse;
   tree_summary: TreeSummary;
   tree_outline: TreeOutline;
   hot_keys: HotKeys;

@@ -109,6 +109,9 @@ pub struct SharedOptions {
     /// and `cluster` then writes its own
     #[arg(long, env = "COPPICE_CLUSTER_KEY_FILE", value_name = "FILE")]
     pub cluster_key_file: Option<PathBuf>,
+    /// Log each request that takes longer, with its request id and the time of each stage [default: 100ms]
+    #[arg(long, env = "COPPICE_SLOW_REQUEST_THRESHOLD", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub slow_request_threshold: Option<std::time::Duration>,
     /// Let time to live count this machine's wall clock although the kernel does not show it as synchronized. Use it only if
     /// the clock is kept right in another way, because a clock that is ahead deletes live items
     #[arg(long, env = "COPPICE_TRUST_CLOCK", value_parser = BoolishValueParser::new())]
@@ -194,6 +197,9 @@ impl SharedOptions {
             if let Some(path) = path {
                 arguments.extend([flag.into(), format_absolute_path(path)?]);
             }
+        }
+        if let Some(threshold) = self.slow_request_threshold {
+            arguments.extend(["--slow-request-threshold".into(), humantime::format_duration(threshold).to_string()]);
         }
         if self.trust_clock {
             arguments.push("--trust-clock".into());

@@ -355,6 +355,16 @@ impl Node {
         self.host.get_storage().get_failure().map_or(Ok(()), |error| Err(error.clone().into()))
     }
 
+    /// See [`Router::find_slowest_call`].
+    pub fn find_slowest_call(
+        &self,
+        table_id: Option<coppicedb_model::TableId>,
+        start: MonotonicTime,
+        end: MonotonicTime,
+    ) -> Option<&coppicedb_router::SlowCall> {
+        self.router.find_slowest_call(table_id, start, end)
+    }
+
     pub(crate) fn run_router(&mut self, action: impl FnOnce(&mut Router, &mut RouterContext<'_>)) {
         let now = self.now;
         let map = &*self.map;

@@ -12,6 +12,7 @@ use crate::leaders::Leaders;
 use crate::outages::Outages;
 use crate::recovery_queue::{RecoveryQueue, is_recovery_try};
 use crate::round_trips::RoundTrips;
+use crate::slow_calls::{MIN_SLOW_DURATION, SlowCall, SlowCalls, find_table};
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
@@ -95,6 +96,8 @@ struct Progress {
     immediate_retry_count: u32,
     delay_count: u32,
     refusal_count: u32,
+    /// The sum of the waits of [`Calls::discount_wait`].
+    lock_wait: Duration,
     /// Of the node that answered the latest try.
     queueing_delay: Duration,
 }
@@ -114,6 +117,7 @@ pub(crate) struct Calls {
     pub flow: FlowControl,
     pub outages: Outages,
     pub round_trips: RoundTrips,
+    pub slow_calls: SlowCalls,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
     pub late_reply_count: u64,
@@ -138,6 +142,7 @@ impl Calls {
             flow: FlowControl::new(config.flow),
             outages: Outages::default(),
             round_trips: RoundTrips::default(),
+            slow_calls: SlowCalls::default(),
             completions: VecDeque::new(),
             retry_count: 0,
             late_reply_count: 0,
@@ -180,6 +185,7 @@ impl Calls {
             immediate_retry_count: 0,
             delay_count: 0,
             refusal_count: 0,
+            lock_wait: Duration::ZERO,
             queueing_delay: Duration::ZERO,
         };
         let index = self.insert_call(request, progress);
@@ -269,6 +275,7 @@ impl Calls {
             let call = &mut self.calls[try_id.call_index];
             call.current_try = Some(Try { sent_at: current_try.sent_at + wait, ..current_try });
             call.progress.first_sent_at = call.progress.first_sent_at.map(|time| time + wait);
+            call.progress.lock_wait += wait;
         }
     }
 
@@ -287,6 +294,8 @@ impl Calls {
         let call_age = context.now - call.progress.first_sent_at.unwrap_or(sent_at);
         self.flow.observe_reply(call.charge, &result, queueing_delay, call_age, sent_at, context.now);
         call.progress.queueing_delay = queueing_delay;
+        self.record_slow_call(index, current_try, context.now);
+        let call = &self.calls[index];
         if call.progress.fixed_group_id.is_none() && !call.request.is_cleanup() {
             self.round_trips.record_sample(context.now - sent_at);
         }
@@ -298,6 +307,27 @@ impl Calls {
             Ok(response) => self.complete_call(index, Ok(response)),
             Err(GroupError::Redirect(routes)) => self.handle_redirect(context, index, group_id, routes),
             Err(error) => self.handle_error(context, index, current_try, error),
+        }
+    }
+
+    /// Notes the end of `ended_try`, if its call has been slow so far.
+    fn record_slow_call(&mut self, index: usize, ended_try: Try, now: MonotonicTime) {
+        let Call { request, progress, .. } = &self.calls[index];
+        let duration = now - progress.first_sent_at.unwrap_or(ended_try.sent_at) + progress.lock_wait;
+        if duration >= MIN_SLOW_DURATION
+            && let Some(table_id) = find_table(request)
+        {
+            self.slow_calls.record_call(SlowCall {
+                table_id,
+                group_id: ended_try.group_id,
+                node_id: ended_try.node_id,
+                started_at: MonotonicTime::default() + (now - MonotonicTime::default()).saturating_sub(duration),
+                ended_at: now,
+                try_duration: now - ended_try.sent_at,
+                lock_wait: progress.lock_wait,
+                queueing_delay: progress.queueing_delay,
+                retry_count: progress.immediate_retry_count + progress.delay_count + progress.redirect_count,
+            });
         }
     }
 
@@ -494,6 +524,7 @@ impl Calls {
     }
 
     fn abandon_try(&mut self, context: &RouterContext<'_>, index: usize, lost_try: Try) {
+        self.record_slow_call(index, lost_try, context.now);
         self.end_try(index);
         let error = if lost_try.is_executable { GroupError::Unknown } else { GroupError::NotLeader { leader: None } };
         self.retry_call(context, index, error, true);

@@ -22,7 +22,9 @@ mod round_trips;
 mod route_cache;
 mod router;
 mod scan;
+mod slow_calls;
 
 pub use interface::*;
 pub use route_cache::RouteCache;
 pub use router::Router;
+pub use slow_calls::SlowCall;

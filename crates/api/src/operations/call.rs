@@ -148,6 +148,7 @@ impl<'a, B: Backend> Call<'a, B> {
                 result.inspect_err(|_| self.unresolved_name = Some(name.into()))?
             }
         };
+        self.context.table_id.update(|first_id| first_id.or(Some(table.id)));
         let arn = (reference.len() != name.len()).then(|| reference.into());
         self.used_tables.push(UsedTable {
             table: table.clone(),

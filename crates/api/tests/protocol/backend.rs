@@ -276,7 +276,10 @@ impl Backend for MemoryBackend {
         OtherResponse { status: 200, content_type: "application/json", headers: &[("cache-control", "no-store")], body }
     }
 
-    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, _: Duration) {
+    fn record_request(
+        &self,
+        &coppicedb_api::RequestRecord { operation, error_name, .. }: &coppicedb_api::RequestRecord,
+    ) {
         self.completions.borrow_mut().push((operation, error_name));
     }
 }

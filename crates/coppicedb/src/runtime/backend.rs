@@ -3,7 +3,7 @@
 use super::backup::BackupHost;
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, ShardState, SharedState};
-use coppicedb_api::{Backend, BackupState, Operation, OtherRequest, OtherResponse, TableStatistics};
+use coppicedb_api::{Backend, BackupState, OtherRequest, OtherResponse, RequestRecord, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, GroupId, MonotonicTime, NodeId};
@@ -183,9 +183,12 @@ impl Backend for NodeBackend {
         super::unauthenticated::return_tickets();
     }
 
-    fn record_request(&self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
-        let mut metrics = self.get_thread_state().metrics.lock().expect("a panic ends the process");
-        metrics.record_request(operation, error_name, duration);
+    fn record_request(&self, record: &RequestRecord) {
+        self.get_thread_state().metrics.lock().expect("a panic ends the process").record_request(record);
+        let filter = self.shared.slow_request_filter.as_ref();
+        if let Some(request) = filter.and_then(|filter| filter.select_request(record, self.shared.get_start_time())) {
+            self.send_input(CoreInput::SlowRequest(request));
+        }
     }
 }
 

@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "dom.js",
     "format.js",
     "heat_map.js",
+    "history.js",
     "hot_keys.js",
     "main.js",
     "sha256.js",

@@ -142,6 +142,7 @@ impl CoreLoop {
                 };
                 reply.send(collect_metrics(&self.shared, self.shard_index, node, &core)).ok();
             }
+            CoreInput::SlowRequest(request) => request.write_line(node),
             CoreInput::Storage(event) => node.handle_storage_event(event),
             CoreInput::Shutdown(reply) => {
                 self.shutdown_reply = Some(reply);

@@ -1,22 +1,21 @@
 //! The metrics of a node, in the Prometheus text format.
 //!
 //! Each shard counts in plain integers of its own, which are combined only when `/metrics` is read. Labels are
-//! constants of the program and never text of a user.
+//! constants of the program or table ids. Only a caller with a key gets table names, whose characters need no escape.
 
+use super::history::History;
 use super::index_metrics::list_index_metrics;
+use super::request_counts::{FAILURE_NAMES, RequestCounts};
 use super::shared::{ShardState, SharedState};
 use super::waits::list_wait_metrics;
-use coppicedb_api::Operation;
+use coppicedb_api::{Operation, Permissions, RequestRecord};
 use coppicedb_backup::BackupStatus;
 use coppicedb_node::{Node, NodeMetrics};
 use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
 use coppicedb_rpc::TransportCounters;
 use std::collections::BTreeMap;
-use std::{
-    sync::atomic::Ordering,
-    time::{Duration, SystemTime},
-};
+use std::{sync::atomic::Ordering, time::SystemTime};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
 const MAXIMUM_SUFFIXES: [&str; 13] = [
@@ -35,20 +34,23 @@ const MAXIMUM_SUFFIXES: [&str; 13] = [
     "relayed_peers",
 ];
 
-/// These are counted from 0, because Prometheus computes no rate for the first sample of a series.
-const ALERTED_ERROR_NAMES: [&str; 2] = ["InternalServerError", "ThrottlingException"];
+/// The tables that have series of their own.
+const MAX_TABLE_COUNT: usize = 50;
 
 /// The DynamoDB requests of one shard.
 #[derive(Default)]
 pub struct RequestMetrics {
     durations: [DurationHistogram; Operation::ALL.len()],
     error_counts: BTreeMap<&'static str, u64>,
+    /// Since the history last took them.
+    pub recent_counts: RequestCounts,
 }
 
 impl RequestMetrics {
-    pub fn record_request(&mut self, operation: Operation, error_name: Option<&'static str>, duration: Duration) {
-        self.durations[operation as usize].record_duration(duration);
-        if let Some(name) = error_name {
+    pub fn record_request(&mut self, record: &RequestRecord) {
+        self.recent_counts.record_request(record);
+        self.durations[record.operation as usize].record_duration(record.duration);
+        if let Some(name) = record.error_name {
             *self.error_counts.entry(name).or_default() += 1;
         }
     }
@@ -126,6 +128,15 @@ impl MetricsWriter {
         self.write_sample("_count", labels, total_count as f64);
     }
 
+    fn format_text(&self) -> String {
+        let mut text = String::new();
+        for family in &self.families {
+            text += &family.comments;
+            text.extend(family.samples.iter().map(|(key, value)| format!("{key} {value}\n")));
+        }
+        text
+    }
+
     fn write_durations(&mut self, labels: &[(&str, &str)], histogram: &DurationHistogram) {
         let bounds = DurationHistogram::BOUNDS_MICROSECONDS.map(|bound| bound as f64 / 1e6);
         self.write_histogram(labels, &bounds, histogram.get_counts(), histogram.get_sum().as_secs_f64());
@@ -154,12 +165,35 @@ pub fn format_metrics(
             "Expiry of the API's certificate, as Unix time.",
         )]);
     }
-    let mut text = String::new();
-    for family in total.families {
-        text += &family.comments;
-        text.extend(family.samples.iter().map(|(key, value)| format!("{key} {value}\n")));
+    total.format_text()
+}
+
+/// Returns the text of the metrics of the busiest tables, with the names of those that a key with `permissions` may use.
+pub fn format_table_metrics(shared: &SharedState, permissions: Option<&Permissions>) -> String {
+    let tables = History::collect_changes(shared).list_table_totals(MAX_TABLE_COUNT);
+    let tables = Vec::from_iter(tables.iter().map(|(id, totals)| (id, format!("{:08x}", id.0), totals)));
+    let mut writer = MetricsWriter::default();
+    writer.start_family("table_request_duration_seconds", "histogram", "Time of the requests by their first table.");
+    for (_, label, totals) in &tables {
+        for (kind, counts) in ["read", "write"].into_iter().zip(*totals) {
+            writer.write_durations(&[("table_id", label), ("kind", kind)], &counts.durations);
+        }
     }
-    text
+    writer.start_family("table_request_failures_total", "counter", "Those that were throttled or got status 500.");
+    for (_, label, [reads, writes]) in &tables {
+        writer.write_sample("", &[("table_id", label)], (reads.failure_count + writes.failure_count) as f64);
+    }
+    writer.start_family("table_info", "gauge", "The name of a table, for a request that is signed.");
+    let map = shared.get_shard(0).get_map();
+    for (table_id, label, _) in &tables {
+        let name = map.tables.get(table_id).map(|table| table.name.as_str());
+        if let Some(name) =
+            name.filter(|name| permissions.is_some_and(|key| !key.key_id.is_empty() && key.can_use_table(name)))
+        {
+            writer.write_sample("", &[("table_id", label), ("table", name)], 1.0);
+        }
+    }
+    writer.format_text()
 }
 
 pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, core: &CoreMetrics) -> MetricsWriter {
@@ -188,7 +222,7 @@ pub fn collect_metrics(shared: &SharedState, shard_index: usize, node: &Node, co
 
 fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &Node) {
     let mut total = RequestMetrics::default();
-    total.error_counts.extend(ALERTED_ERROR_NAMES.map(|name| (name, 0)));
+    total.error_counts.extend(FAILURE_NAMES.map(|name| (name, 0)));
     let mut move_count = 0;
     for thread in shard.get_api_threads() {
         total.merge_from(&thread.metrics.lock().expect("a panic ends the process"));
@@ -317,6 +351,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     #[test]
     fn test_histogram_buckets_are_cumulative_and_inclusive() {

@@ -21,6 +21,7 @@ mod console;
 mod core_loop;
 mod data_directory;
 pub mod feeds;
+mod history;
 mod index_metrics;
 mod job_queue;
 mod keys;
@@ -28,11 +29,13 @@ mod mailbox;
 mod memory;
 mod metrics;
 mod previous_address;
+mod request_counts;
 mod resume_tokens;
 mod routes;
 mod shard_directories;
 mod shard_thread;
 mod shared;
+mod slow_requests;
 mod storage_threads;
 mod tls_records;
 mod tls_upgrade;
@@ -125,6 +128,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone(), directory_id);
     shared.init_token_digest = cluster_key.as_ref().and_then(ClusterKey::get_init_token_digest);
     shared.api_certificate = certificate;
+    shared.slow_request_filter = Some(slow_requests::SlowRequestFilter::new(options.shared.slow_request_threshold));
     let shared = Arc::new(shared);
     let (peer_acceptor, transports) =
         PeerAcceptor::new(&addresses.advertise, addresses.peer_listen.ip(), cluster_key.as_ref(), shard_count);
@@ -200,6 +204,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
                 addresses.api_url
             );
         }
+        tokio::spawn(history::record_history(Arc::clone(&shared)));
         if let Some(certificate) = shared.api_certificate.clone() {
             tokio::spawn(certificate.run_reloads(has_reload_request));
         }

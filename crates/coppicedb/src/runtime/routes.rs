@@ -1,10 +1,11 @@
 //! The HTTP routes outside the DynamoDB protocol.
 //!
-//! `/health`, `/live` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they must reveal no
-//! table name, key or item. The console's files are constants. Every other route is authenticated.
+//! `/health`, `/live` and `/metrics` need no signature, since probes and Prometheus cannot sign, so they reveal no
+//! table name, key or item without one. The console's files are constants. Every other route is authenticated.
 
 use super::backup::BackupHost;
 use super::feeds::{IndexCheckRequest, check_index_page};
+use super::history::{History, HistoryRequest};
 use super::shared::{CoreInput, SharedState};
 use super::{console, metrics};
 use crate::report::StatusWithBackup;
@@ -24,6 +25,7 @@ enum OperatorRequest {
     Admin(AdminRequest),
     Backup(BackupRequest),
     IndexCheck(IndexCheckRequest),
+    History(HistoryRequest),
 }
 
 pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, request: OtherRequest<'_>) -> OtherResponse {
@@ -41,12 +43,12 @@ pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, reques
             status: 200,
             content_type: "text/plain; version=0.0.4; charset=utf-8",
             headers: &[],
-            body: metrics::format_metrics(
+            body: (metrics::format_metrics(
                 shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await,
                 backup.fetch_status().await,
                 shared.api_certificate.as_ref().and_then(|certificate| certificate.get_expiry_time()),
-            )
-            .into(),
+            ) + &metrics::format_table_metrics(shared, request.authentication.ok()))
+                .into(),
         },
         ("GET", path) if let Some(response) = console::find_file(path) => response,
         (_, path) if let Some(operation) = path.strip_prefix("/admin/") => {
@@ -119,7 +121,7 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
             Some(Vec::from_iter(scope.tables.clone()).join(","))
         }
         OperatorRequest::Backup(_) => Some(String::new()),
-        OperatorRequest::IndexCheck(_) => None,
+        OperatorRequest::IndexCheck(_) | OperatorRequest::History(_) => None,
     }
 }
 
@@ -131,6 +133,10 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
             }
             result => create_admin_response(result),
         },
+        OperatorRequest::History(request) => {
+            let response = History::collect_changes(shared).create_response(&request);
+            create_json_response(200, &response)
+        }
         OperatorRequest::IndexCheck(request) => match check_index_page(backup.0, request).await {
             Ok(report) => create_json_response(200, &report),
             Err(error) => create_admin_response(Err(error)),
@@ -168,6 +174,7 @@ fn get_required_role(request: &OperatorRequest) -> Role {
         OperatorRequest::Backup(
             BackupRequest::BackupStatus | BackupRequest::JobStatus | BackupRequest::ExportStatus,
         )
+        | OperatorRequest::History(_)
         | OperatorRequest::Admin(
             AdminRequest::Health
             | AdminRequest::Status
@@ -192,11 +199,13 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(Operator
     anyhow::ensure!(is_within_limit, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
     let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
-    let is_index_check = operation == "check_index";
+    let (is_index_check, is_history) = (operation == "check_index", operation == "history");
     fields.insert("operation".into(), operation.into());
     let token_digest = fields.remove("init_token").as_ref().and_then(Value::as_str).map(InitTokenDigest::from_token);
     let request = if is_backup_request {
         OperatorRequest::Backup(serde_json::from_value(fields.into())?)
+    } else if is_history {
+        OperatorRequest::History(serde_json::from_value(fields.into())?)
     } else if is_index_check {
         OperatorRequest::IndexCheck(serde_json::from_value(fields.into())?)
     } else {

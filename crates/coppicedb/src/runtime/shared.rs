@@ -1,8 +1,10 @@
 //! What the threads of a process share. Everything here is either a mailbox or changes rarely.
 
 use super::api_certificate::ApiCertificate;
+use super::history::History;
 use super::mailbox::Mailbox;
 use super::metrics::{MetricsWriter, RequestMetrics};
+use super::slow_requests::{SlowRequest, SlowRequestFilter};
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, ShardMessage};
@@ -46,6 +48,7 @@ pub enum CoreInput {
     Admin(Box<AdminRequest>, oneshot::Sender<AdminResult>),
     FindFirstOwner(Box<KeyRange>, oneshot::Sender<Option<(GroupId, Key)>>),
     Metrics(oneshot::Sender<MetricsWriter>),
+    SlowRequest(Box<SlowRequest>),
     Storage(StorageEvent),
     /// Hands off leadership, and then replies.
     Shutdown(oneshot::Sender<()>),
@@ -65,7 +68,7 @@ pub struct ApiThreadState {
     /// The thread was busier than the others at the last measurement, so it gets no new connection.
     pub is_too_busy: AtomicBool,
     pub runtime: OnceLock<RuntimeMetrics>,
-    /// Locked by another thread only to read it for `/metrics`.
+    /// Locked by another thread only for `/metrics` and the history.
     pub metrics: Mutex<RequestMetrics>,
 }
 
@@ -161,6 +164,8 @@ pub struct SharedState {
     pub init_token_digest: Option<InitTokenDigest>,
     /// Set if the API uses TLS.
     pub api_certificate: Option<Arc<ApiCertificate>>,
+    pub slow_request_filter: Option<SlowRequestFilter>,
+    pub history: Mutex<History>,
 }
 
 impl SharedState {
@@ -186,6 +191,8 @@ impl SharedState {
             has_changed_address,
             init_token_digest: None,
             api_certificate: None,
+            slow_request_filter: None,
+            history: Mutex::default(),
         }
     }
 

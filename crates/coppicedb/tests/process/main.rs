@@ -28,6 +28,7 @@ mod salvage_sources;
 mod security;
 mod shards;
 mod slow_node;
+mod slow_requests;
 mod sole_voter;
 mod stored_data;
 mod switches;

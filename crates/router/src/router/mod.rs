@@ -301,6 +301,16 @@ impl Router {
         self.calls.routes.insert_route(route, map);
     }
 
+    /// Returns the slowest recent call between `start` and `end`, to `table_id` or else to any table.
+    pub fn find_slowest_call(
+        &self,
+        table_id: Option<coppicedb_model::TableId>,
+        start: MonotonicTime,
+        end: MonotonicTime,
+    ) -> Option<&crate::SlowCall> {
+        self.calls.slow_calls.find_slowest(table_id, start, end)
+    }
+
     /// Returns the route cache.
     pub fn get_routes(&self) -> &RouteCache {
         &self.calls.routes

@@ -1,0 +1,129 @@
+// The latency and load of the requests that this node has received, by minute, and the cluster's events.
+/** @import { HistoryResponse, HistorySample, RequestSummary } from "./types.js" */
+
+import { createElement, createNote, createTable, getControl, renderInto } from "./dom.js";
+import { formatInteger, formatTime } from "./format.js";
+
+const SAMPLE_SECONDS = 60;
+const DAY_SECONDS = 86_400;
+const MAX_COLUMN_COUNT = 120;
+const MAX_ROW_COUNT = 8;
+const MAX_EVENT_COUNT = 10;
+
+/** @type {HistoryResponse} */
+let history = { unix_seconds: 0, samples: [], events: [] };
+
+/** @param {number} timeMs */
+const formatLatency = (timeMs) => `${timeMs < 10 ? timeMs.toFixed(1) : formatInteger(timeMs)} ms`;
+/** @param {number} unixSeconds */
+const formatMinute = (unixSeconds) => formatTime(unixSeconds * 1000).slice(0, 5);
+
+/** Returns the time from which the next request needs samples. */
+export function getHistoryCursor() {
+  return history.samples.at(-1)?.unix_seconds ?? 0;
+}
+
+/** @param {HistoryResponse} response */
+export function addHistory(response) {
+  const [firstTime, oldestTime] = [response.samples[0].unix_seconds, response.unix_seconds - DAY_SECONDS];
+  const keptSamples = history.samples.filter(({ unix_seconds: time }) => oldestTime < time && time < firstTime);
+  history = { ...response, samples: [...keptSamples, ...response.samples] };
+  renderHistory();
+}
+
+/**
+ * Returns the sum of the counts, and the highest of each latency.
+ * @param {RequestSummary[]} summaries @returns {RequestSummary}
+ */
+function combineSummaries(summaries) {
+  const sumField = (/** @type {keyof RequestSummary} */ name) => summaries.reduce((sum, next) => sum + next[name], 0);
+  return {
+    request_count: sumField("request_count"),
+    failure_count: sumField("failure_count"),
+    p99_ms: summaries.reduce((maxMs, next) => Math.max(maxMs, next.p99_ms), 0),
+    max_ms: summaries.reduce((maxMs, next) => Math.max(maxMs, next.max_ms), 0),
+  };
+}
+
+/**
+ * Returns a bar for each of `values`, whose tooltip is its label.
+ * @param {string} tone @param {{ value: number, label: string }[]} values
+ */
+function createChart(tone, values) {
+  const maxValue = Math.max(...values.map(({ value }) => value), Number.MIN_VALUE);
+  const bars = values.map(({ value, label }) => {
+    const bar = createElement("span", { class: tone, style: `height: ${(100 * value) / maxValue}%` });
+    return createElement("span", { title: label }, bar);
+  });
+  return createElement("span", { class: "chart" }, ...bars);
+}
+
+/**
+ * Returns a table with a row for each operation or table.
+ * @param {"operations" | "tables"} kind @param {{ time: number, samples: HistorySample[] }[]} columns
+ */
+function createSeriesTable(kind, columns) {
+  const samples = columns.flatMap((column) => column.samples);
+  const listSummaries = (/** @type {HistorySample[]} */ list, /** @type {string} */ name) =>
+    list.filter((sample) => Object.hasOwn(sample[kind], name)).map((sample) => sample[kind][name]);
+  const names = new Set(samples.flatMap((sample) => Object.keys(sample[kind])));
+  const rows = [...names].map((name) => ({ name, total: combineSummaries(listSummaries(samples, name)) }));
+  rows.sort((left, right) => right.total.request_count - left.total.request_count);
+  const headings = [kind === "tables" ? "Table" : "Operation", "Load", "Requests", "p99", "Slowest", "Failed"];
+  return createTable(headings, rows, MAX_ROW_COUNT, ({ name, total }) => {
+    const cells = columns.map(({ time, samples }) => ({ time, ...combineSummaries(listSummaries(samples, name)) }));
+    const loads = cells.map(({ time, request_count: value }) => ({
+      value,
+      label: `${formatMinute(time)}: ${formatInteger(value)} requests`,
+    }));
+    const latencies = cells.map(({ time, p99_ms: value, max_ms: maxMs }) => ({
+      value,
+      label: `${formatMinute(time)}: p99 up to ${formatLatency(value)}, slowest ${formatLatency(maxMs)}`,
+    }));
+    const slowestTime = cells.find((cell) => cell.max_ms === total.max_ms)?.time ?? 0;
+    return [
+      name,
+      createChart("info", loads),
+      formatInteger(total.request_count),
+      createChart("hot", latencies),
+      `${formatLatency(total.max_ms)} at ${formatMinute(slowestTime)}`,
+      formatInteger(total.failure_count),
+    ];
+  });
+}
+
+/** Names the table with the most requests in the last two samples. */
+function describeBusiestTable() {
+  /** @type {Map<string, number>} */
+  const counts = new Map();
+  for (const [name, summary] of history.samples.slice(-2).flatMap((sample) => Object.entries(sample.tables))) {
+    counts.set(name, (counts.get(name) ?? 0) + summary.request_count);
+  }
+  const [name] = [...counts].sort((left, right) => right[1] - left[1]).at(0) ?? [];
+  return name === undefined ? "" : `Busiest table: ${name}`;
+}
+
+export function renderHistory() {
+  const sampleCount = Number(getControl("history-period").value);
+  const samplesPerColumn = Math.ceil(sampleCount / MAX_COLUMN_COUNT);
+  const startTime = getHistoryCursor() - (sampleCount - 1) * SAMPLE_SECONDS;
+  const columns = Array.from({ length: sampleCount / samplesPerColumn }, (_, index) => {
+    const time = startTime + index * samplesPerColumn * SAMPLE_SECONDS;
+    const endTime = time + samplesPerColumn * SAMPLE_SECONDS;
+    return { time, samples: history.samples.filter(({ unix_seconds: start }) => time <= start && start < endTime) };
+  });
+  const hasRequests = columns.some(({ samples }) => samples.some((sample) => Object.keys(sample.operations).length));
+  renderInto("busiest-table", describeBusiestTable());
+  renderInto(
+    "history",
+    ...(hasRequests
+      ? [createSeriesTable("operations", columns), createSeriesTable("tables", columns)]
+      : [createNote("This node has received no request in that period.")]),
+  );
+  const events = history.events.filter((event) => event.unix_seconds >= startTime).reverse();
+  const table = createTable(["Time", "Event"], events, MAX_EVENT_COUNT, (event) => [
+    formatTime(event.unix_seconds * 1000),
+    event.message,
+  ]);
+  renderInto("events", events.length > 0 ? table : "");
+}
