@@ -565,3 +565,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
 - [420](bugs/7420-rollback-omits-a-node.md) a rollback that left out a node mixed two states of the cluster
 - [470](bugs/7470-lost-tables-test-lost-one-key-everywhere.md) the test of lost table files could lose one key on every node
+- [472](bugs/7472-pattern-matches-a-hidden-table.md) a table pattern matched another table's index
+- [473](bugs/7473-overlapping-export-keeps-a-deleted-item.md) an overlapping incremental export kept a deleted item

@@ -12,7 +12,7 @@ The danger is a late write. A task whose coordinator has changed keeps running, 
 | A transaction that checks the job's state item | Correct, but every transaction of the job locks that one item. |
 | **A transaction that checks one of 256 fence items** | Chosen. The job's end raises them all, so nothing is written at its start and a deposed coordinator cannot reopen them. |
 
-The table's position is in its tags, where the operator can read the next export's start, and can end the import by removing them. A third tag has the end of the last *started* export. Without it, a shorter export after a failed longer one would leave some items newer than the table's stated time.
+The table's position is in its tags, where the operator can read the next export's start, and can end the import by removing them. A third tag has the end of the last *started* export. Without it, another period could follow a failed one, whose partial changes it does not account for. Periods must meet exactly; see [bug 473](../bugs/7473-overlapping-export-keeps-a-deleted-item.md).
 
 Each file is read twice, since its checksum is known only at its end and these writes cannot be taken back. A table that is deleted, and imported again under its name, between a job's check and its tag update would get that tag; the job slot prevents the import.
 

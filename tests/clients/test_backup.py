@@ -187,16 +187,19 @@ def test_incremental_exports_apply_only_without_a_gap_and_in_order(fixture):
     url = write_export(fixture, "full", records, exportTime=format_time(2))
     fixture.run_command("import", "moved", "--source", url, *KEY_FLAGS, *fixture.s3_flags)
     changes = [build_change(0), *(build_change(index, gold=2) for index in range(2, 500))]
-    assert apply_export(1, 3, changes)["item_count"] == len(changes)
+    assert apply_export(2, 3, changes)["item_count"] == len(changes)
+    assert apply_export(2, 3, changes)["item_count"] == 0
     expected_items = [build_item("a", index, gold=min(index, 2)) for index in range(1, 500)]
     assert fixture.scan_items("moved") == expected_items
 
     for arguments, options, expected_message in [
-        ((4, 5), {}, "lacks changes"),
-        ((1, 2), {}, "would undo"),
+        ((4, 5), {}, "does not start at"),
+        ((2, 4), {}, "does not start at"),
+        ((1, 2), {}, "does not start at"),
         ((3, 4), {"tableId": "other"}, "the table is from"),
         ((3, 6), {"is_damaged": True}, "md5Checksum"),
-        ((3, 5), {}, "would undo"),
+        ((3, 5), {}, "repeat that export"),
+        ((3, 7), {}, "repeat that export"),
     ]:
         assert expected_message in apply_export(*arguments, [build_change(1)], **options)
     assert fixture.scan_items("moved") == expected_items

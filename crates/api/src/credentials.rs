@@ -304,6 +304,13 @@ mod tests {
     }
 
     #[test]
+    fn test_pattern_matches_no_hidden_table() {
+        let credentials = load_content(format!("{CLEAN_FILE}tables = s*\n").as_bytes()).unwrap();
+        let (_, permissions) = credentials.find_key("AKID").unwrap();
+        assert!(permissions.can_use_table("scores") && !permissions.can_use_table("system:feed:2"));
+    }
+
+    #[test]
     fn test_unusable_file_revokes_the_keys_that_it_lacks() {
         let format_profile = |id: &str| format!("[{id}]\n{ID_SETTING} = {id}\n{SECRET_SETTING} = secret{id}\n");
         let [first, second] = ["KEY1", "KEY"].map(format_profile);

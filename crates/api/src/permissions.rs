@@ -28,7 +28,10 @@ impl Permissions {
 
     /// Returns whether the key may use the table `name`, which need not exist.
     pub fn can_use_table(&self, name: &str) -> bool {
-        self.tables.as_ref().is_none_or(|tables| tables.0.iter().any(|pattern| pattern.matches(name)))
+        // A hidden table, such as an index, has the data of another. Its name is not a valid one.
+        self.tables.as_ref().is_none_or(|tables| {
+            coppicedb_protocol::is_valid_table_name(name) && tables.0.iter().any(|pattern| pattern.matches(name))
+        })
     }
 
     /// Fails with a message for the client unless the key may use the table `name`.

@@ -13,7 +13,34 @@ const MAX_FIELD_COUNT: usize = 1 << 16;
 /// The name of an attribute, and the name of its type.
 type Column = (String, &'static str);
 
+/// Where the next byte is. The reader accepts text after a closing quote, which lets a lost quote join several rows.
+#[derive(Clone, Copy)]
+enum Position {
+    FileStart,
+    FieldStart,
+    Unquoted,
+    Quoted,
+    AfterQuote,
+}
+
+impl Position {
+    /// Returns `None` if `byte` is invalid here.
+    fn advance(self, byte: u8, delimiter: u8) -> Option<Self> {
+        let is_separator = [delimiter, b'\r', b'\n'].contains(&byte);
+        Some(match (self, byte) {
+            (Self::FileStart, 0xef | 0xbb | 0xbf) => Self::FileStart,
+            (Self::Quoted, b'"') => Self::AfterQuote,
+            (Self::Quoted, _) | (Self::FileStart | Self::FieldStart | Self::AfterQuote, b'"') => Self::Quoted,
+            _ if is_separator => Self::FieldStart,
+            (Self::AfterQuote, _) => return None,
+            _ => Self::Unquoted,
+        })
+    }
+}
+
 pub(super) struct CsvRows {
+    delimiter: u8,
+    position: Position,
     reader: Reader,
     key_schema: KeySchema,
     /// `None` until the header is read.
@@ -49,6 +76,8 @@ impl CsvRows {
     pub fn new(options: &CsvOptions, key_schema: KeySchema) -> Result<Self, String> {
         let names = options.header.as_ref().map(|names| Vec::from_iter(names.iter().map(String::as_str)));
         Ok(Self {
+            delimiter: options.delimiter,
+            position: Position::FileStart,
             reader: ReaderBuilder::new().delimiter(options.delimiter).build(),
             columns: names.map(|names| build_columns(&names, &key_schema)).transpose()?,
             key_schema,
@@ -71,6 +100,10 @@ impl CsvRows {
             let (content, end_offsets) =
                 (&mut self.content[self.content_bytes..], &mut self.end_offsets[self.field_count..]);
             let (result, read_bytes, content_bytes, field_count) = self.reader.read_record(text, content, end_offsets);
+            let position = text[..read_bytes]
+                .iter()
+                .try_fold(self.position, |position, &byte| position.advance(byte, self.delimiter));
+            self.position = position.ok_or("text follows the closing quote of a field")?;
             text = &text[read_bytes..];
             self.content_bytes += content_bytes;
             self.field_count += field_count;
@@ -156,6 +189,7 @@ mod tests {
             (b"id,id\n1,2", "a name twice"),
             (b"id,name\n1,a,b", "has 3 fields"),
             (b"id,name\n1,\"a\n2,b", "does not end"),
+            (b"id,name\n1,\"a\n2,b\n3,\"c\"", "follows the closing quote"),
             (b"id,name\n1,caf\xe9", "not in UTF-8"),
             (b"id,name\none,a", "one"),
         ] {

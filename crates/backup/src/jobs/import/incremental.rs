@@ -1,7 +1,7 @@
 //! Applies an incremental export of DynamoDB to the table that its full export has filled.
 //!
 //! Invariants: the table's tags name its source and a time up to which it has every change, and only an export that
-//! continues from there applies. No write of a job applies after that job has ended, although a paused node can still run
+//! starts at that time applies. No write of a job applies after that job has ended, although a paused node can still run
 //! its task: each is in a transaction that checks a [`Fence`].
 
 use super::import_files;
@@ -44,8 +44,9 @@ fn parse_time(text: Option<&String>) -> Result<OffsetDateTime, String> {
     OffsetDateTime::parse(text, &Rfc3339).map_err(|_| format!("time={text:?} is not in RFC 3339"))
 }
 
-/// Fails unless the export with `summary` takes a table with `tags` to the state of its end.
-fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Result<(), String> {
+/// Fails unless the export with `summary` takes a table with `tags` to the state of its end. Returns false if the table
+/// has that state already.
+fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Result<bool, String> {
     let Some((source, time)) = tags.get(SOURCE_TAG).zip(tags.get(TIME_TAG)) else {
         return Err(format!(
             "the table lacks the tags {SOURCE_TAG} and {TIME_TAG}, which the import of a full export sets"
@@ -54,14 +55,24 @@ fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Resul
     if summary.table_id.as_ref() != Some(source) {
         return Err(format!("the export has tableId={:?}, and the table is from {source:?}", summary.table_id));
     }
-    if parse_time(summary.export_from_time.as_ref())? > parse_time(Some(time))? {
-        return Err(format!("the export starts after {time}, so it lacks changes; export again from that time"));
+    // An export has no record of an item that was both created and deleted in its period. So it fits only a table that
+    // has no state from within that period.
+    let end_time = parse_time(summary.export_to_time.as_ref())?;
+    let [table_time, started_time] = [time, tags.get(STARTED_TIME_TAG).unwrap_or(time)];
+    if started_time != table_time && end_time != parse_time(Some(started_time))? {
+        return Err(format!(
+            "an import has applied a part of the changes up to {started_time}; repeat that export first"
+        ));
     }
-    let latest_time = tags.get(STARTED_TIME_TAG).unwrap_or(time);
-    if parse_time(summary.export_to_time.as_ref())? < parse_time(Some(latest_time))? {
-        return Err(format!("the export ends before {latest_time}, so it would undo changes that the table has"));
+    if end_time == parse_time(Some(table_time))? {
+        return Ok(false);
     }
-    Ok(())
+    if parse_time(summary.export_from_time.as_ref())? != parse_time(Some(table_time))? {
+        return Err(format!(
+            "the export does not start at {table_time}, so it can lack changes; export again from that time"
+        ));
+    }
+    Ok(true)
 }
 
 /// An export that is to be applied to a table.
@@ -80,11 +91,13 @@ async fn read_next_export(
     export_id: &str,
     name: &str,
 ) -> Result<(Arc<TableRecord>, Export)> {
-    let export = read_export(&host.open_archive(parent)?, ExportKind::Incremental, Some(export_id)).await?;
+    let mut export = read_export(&host.open_archive(parent)?, ExportKind::Incremental, Some(export_id)).await?;
     let is_usable = |table: &Arc<TableRecord>| !table.is_deleting && coppicedb_protocol::is_valid_table_name(name);
     let table = fetch_table(host, name).await?.filter(is_usable);
     let table = table.ok_or_else(|| BackupError::Permanent(format!("the table {name} does not exist")))?;
-    check_continuity(&table.settings.tags, &export.summary).map_err(BackupError::Permanent)?;
+    if !check_continuity(&table.settings.tags, &export.summary).map_err(BackupError::Permanent)? {
+        export.files.clear();
+    }
     Ok((table, export))
 }
 

@@ -16,7 +16,7 @@ impl BackupCheck {
         let time = "2027-01-08T12:00:00Z";
         let summary = format!(
             r#"{{"tableId":"t","itemCount":1,"outputFormat":"DYNAMODB_JSON","exportType":"INCREMENTAL_EXPORT",
-            "exportFromTime":"{time}","exportToTime":"{time}"}}"#
+            "exportFromTime":"{time}","exportToTime":"2027-01-08T13:00:00Z"}}"#
         );
         for (name, content) in [
             ("e/manifest-summary.json", summary),
