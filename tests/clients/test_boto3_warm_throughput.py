@@ -1,24 +1,29 @@
 """`WarmThroughput` spreads a table before it has traffic."""
 
+from typing import Any
+
 import pytest
 
+from cluster import Cluster
 from node_process import wait_until
-from tables import build_definition, build_item, expect_error, put_items
+from tables import JsonObject, build_definition, build_item, expect_error, put_items
 
 
-def get_warm_throughput(client, table_name):
+def get_warm_throughput(client: Any, table_name: str) -> Any:
     return client.describe_table(TableName=table_name)["Table"]["WarmThroughput"]
 
 
-def wait_until_spread(client, table_name):
+def wait_until_spread(client: Any, table_name: str) -> None:
     wait_until(lambda: get_warm_throughput(client, table_name)["Status"] == "ACTIVE", "WarmThroughput.Status=ACTIVE")
 
 
-def count_groups(cluster, table_name):
+def count_groups(cluster: Cluster, table_name: str) -> int:
     return len({leaf["group_id"] for leaf in cluster.list_leaves(table_name)})
 
 
-def test_new_table_is_spread_over_the_groups_that_its_throughput_needs(client, cluster, table_name):
+def test_new_table_is_spread_over_the_groups_that_its_throughput_needs(
+    client: Any, cluster: Cluster, table_name: str
+) -> None:
     # A leaf is planned for 300 writes/s.
     throughput = {"ReadUnitsPerSecond": 1, "WriteUnitsPerSecond": 1_200}
     description = client.create_table(**build_definition(table_name), WarmThroughput=throughput)["TableDescription"]
@@ -30,7 +35,9 @@ def test_new_table_is_spread_over_the_groups_that_its_throughput_needs(client, c
     assert count_groups(cluster, table_name) == 4
 
 
-def test_update_spreads_the_items_of_a_table_and_keeps_the_omitted_rate(client, cluster, table):
+def test_update_spreads_the_items_of_a_table_and_keeps_the_omitted_rate(
+    client: Any, cluster: Cluster, table: str
+) -> None:
     items = [build_item(f"player{index}", index) for index in range(100)]
     put_items(client, table, items)
     client.update_table(TableName=table, WarmThroughput={"ReadUnitsPerSecond": 20_000})
@@ -45,6 +52,6 @@ def test_update_spreads_the_items_of_a_table_and_keeps_the_omitted_rate(client, 
 
 
 @pytest.mark.parametrize("throughput", [{}, {"WriteUnitsPerSecond": 0}, {"ReadUnitsPerSecond": -1}])
-def test_invalid_throughput_is_refused(client, table, throughput):
+def test_invalid_throughput_is_refused(client: Any, table: str, throughput: JsonObject) -> None:
     with expect_error("ValidationException", "UnitsPerSecond"):
         client.update_table(TableName=table, WarmThroughput=throughput)
