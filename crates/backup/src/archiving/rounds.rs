@@ -24,6 +24,7 @@ use crate::archiving::task::ArchivingTask;
 use crate::archiving::token_scan::add_earlier_tokens;
 use crate::archiving::unlogged_tables::fetch_unlogged_table_ids;
 use crate::archiving::unresponsive_groups::{FirstMarks, run_while_responsive};
+use crate::cluster::fanout::stagger_call;
 use crate::cluster::requests::{call_archive, create_response_error, list_data_groups, read_timestamp, wait_for_map};
 use crate::cluster::state::StoredState;
 use crate::cluster::task::run_task;
@@ -201,7 +202,9 @@ impl<H: Host> Archiver<'_, H> {
             let divisor = if self.is_backlogged.take() && result.is_ok() { BACKLOG_INTERVAL_DIVISOR } else { 1 };
             // The groups free their records at once, so that most never reach their stores' files.
             let positions = result.unwrap_or_default().into_iter();
-            let trim_logs = join_all(positions.map(|(id, position)| mark_log(host, backup.epoch, id, Some(position))));
+            let trim_log =
+                |(index, (id, position))| stagger_call(host, index, mark_log(host, backup.epoch, id, Some(position)));
+            let trim_logs = join_all(positions.enumerate().map(trim_log));
             let trim_logs = pin!(trim_logs.then(|_| std::future::pending::<()>()));
             select(trim_logs, pin!(host.sleep(host.get_config().round_interval / divisor))).await;
         }
@@ -276,7 +279,9 @@ impl<H: Host> Archiver<'_, H> {
             let (mark, segments) = run_while_responsive(self.host, group_id, upload).await?;
             Ok((LogMark { resolved: resolved.min(mark.resolved), ..mark }, segments))
         };
-        let results = join_all(group_ids.iter().map(upload_log)).await;
+        let results =
+            join_all(group_ids.iter().enumerate().map(|(index, id)| stagger_call(self.host, index, upload_log(id))))
+                .await;
         let failure_count = results.iter().filter(|result| result.is_err()).count();
         if failure_count > 0 && failure_count == first_marks.count_unanswered() {
             self.first_marks.set(Some(first_marks));

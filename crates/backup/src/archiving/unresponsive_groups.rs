@@ -4,6 +4,7 @@
 //! since the start of all first marks.
 
 use crate::archiving::rounds::mark_log;
+use crate::cluster::fanout::stagger_call;
 use crate::cluster::requests::call_archive;
 use crate::format::manifest::RestorePoint;
 use crate::{BackupError, Host, Result};
@@ -33,8 +34,9 @@ fn create_timeout_error(group_id: GroupId) -> BackupError {
 
 impl<'a> FirstMarks<'a> {
     pub fn new(host: &'a impl Host, epoch: TableId, group_ids: &[GroupId], last_point: Option<RestorePoint>) -> Self {
-        let requests = group_ids.iter().map(|&id| {
-            mark_log(host, epoch, id, None).map(move |result| (id, result.map(|mark| mark.resolved))).boxed_local()
+        let requests = group_ids.iter().enumerate().map(|(index, &id)| {
+            let mark = stagger_call(host, index, mark_log(host, epoch, id, None));
+            mark.map(move |result| (id, result.map(|mark| mark.resolved))).boxed_local()
         });
         Self {
             group_ids: group_ids.into(),

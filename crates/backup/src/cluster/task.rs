@@ -3,6 +3,7 @@
 //! The coordinator polls a group's leader with the whole task. That node starts a task that it does not know, so a task
 //! whose node dies starts again on the next leader.
 
+use crate::cluster::fanout::compute_min_poll_interval;
 use crate::cluster::requests::{call_group, compute_backoff, create_response_error, list_data_groups};
 use crate::{BackupError, Host, Location, Result};
 use bytes::Bytes;
@@ -39,6 +40,7 @@ pub(crate) async fn run_task<T: DeserializeOwned>(
     task: &impl Task,
 ) -> Result<T> {
     let request = GroupRequest::PollTask { task_id: host.generate_id(), payload: task.encode_payload(location) };
+    let min_interval = compute_min_poll_interval(host.get_map().groups.len());
     let mut poll_count = 0;
     loop {
         match call_group(host, Some(group_id), request.clone()).await? {
@@ -49,7 +51,7 @@ pub(crate) async fn run_task<T: DeserializeOwned>(
             }
             _ => return Err(create_response_error()),
         }
-        host.sleep(compute_backoff(poll_count).min(MAX_POLL_INTERVAL)).await;
+        host.sleep(compute_backoff(poll_count).min(MAX_POLL_INTERVAL).max(min_interval)).await;
     }
 }
 

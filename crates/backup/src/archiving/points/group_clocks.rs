@@ -7,6 +7,7 @@
 use crate::Host;
 use crate::archiving::points::bounds::ClockExchange;
 use crate::archiving::points::clock::{AgreedClock, compute_delay};
+use crate::cluster::fanout::stagger_call;
 use crate::cluster::requests::{call_archive, list_data_groups};
 use coppicedb_protocol::{ArchiveRequest, ArchiveResponse, GroupId, Timestamp};
 use futures_util::{StreamExt, stream};
@@ -131,10 +132,10 @@ impl GroupClocks {
             let mut group_ids = if is_needed() { list_data_groups(&host.get_map()) } else { Vec::new() };
             group_ids.retain(|id| self.answers.borrow().get(id).is_none_or(is_outdated));
             group_ids.retain(|&id| requested_ids.borrow_mut().insert(id));
-            stream::iter(group_ids)
+            stream::iter(group_ids).enumerate()
         };
-        let query_group = async |group_id| {
-            self.request_timestamp(host, clock, group_id).await;
+        let query_group = async |(index, group_id)| {
+            stagger_call(host, index, self.request_timestamp(host, clock, group_id)).await;
             requested_ids.borrow_mut().remove(&group_id);
         };
         stream::repeat(()).then(wait_for_due_groups).flatten().for_each_concurrent(None, query_group).await;
