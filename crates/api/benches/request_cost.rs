@@ -13,7 +13,6 @@ use coppicedb_protocol::{
 use serde_json::{Value, json};
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::ops::RangeInclusive;
 use std::time::{Duration, Instant, SystemTime};
 use std::{rc::Rc, sync::Arc, thread};
 
@@ -72,14 +71,6 @@ impl Backend for ConstantBackend {
 
     async fn fetch_backup_state(&self, _: &TableRecord) -> Option<coppicedb_api::BackupState> {
         Some(coppicedb_api::BackupState::default())
-    }
-
-    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        None
-    }
-
-    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
-        None
     }
 
     /// Reports the CPU time of the server thread.

@@ -2,8 +2,8 @@
 
 use crate::{AuditLog, Permissions, RequestRecord};
 use bytes::Bytes;
-use coppicedb_model::{Key, KeyRange, TableId};
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, GroupId, REQUEST_TIMEOUT, TableRecord};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, REQUEST_TIMEOUT, TableRecord};
 use std::{ops::RangeInclusive, sync::Arc};
 use tokio::time::Instant;
 
@@ -40,7 +40,7 @@ pub trait Backend: 'static {
         self.execute_until(request, received_at + REQUEST_TIMEOUT)
     }
 
-    /// Returns whether requests wait for this node, so that background work should pause.
+    /// Returns whether requests wait for this node.
     fn is_overloaded(&self) -> bool;
 
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
@@ -50,24 +50,6 @@ pub trait Backend: 'static {
 
     /// Returns the approximate size of a table, or zeros if it is not known.
     fn get_table_statistics(&self, table_id: TableId) -> impl Future<Output = TableStatistics>;
-
-    /// Returns the hash values, of every table, whose expired items this node deletes. The ranges of all live nodes
-    /// must cover all values. An overlap only duplicates work.
-    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>>;
-
-    /// Returns a random value of `range`, which selects where a scan for expired items starts.
-    fn choose_random_value(&self, range: RangeInclusive<u64>) -> u64 {
-        fastrand::u64(range)
-    }
-
-    /// Returns the group to which a scan of the non-empty `range` is sent first, and the end of that group's part of it.
-    fn find_first_owner(&self, _range: &KeyRange) -> impl Future<Output = Option<(GroupId, Key)>> {
-        std::future::ready(None)
-    }
-
-    /// Returns a Unix time that has passed even if one machine's wall clock is wrong. Returns `None` if too few
-    /// synchronized clocks answer.
-    fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>>;
 
     /// Returns the state of the cluster's backup for `table`, or `None` if it is unavailable.
     fn fetch_backup_state(&self, table: &TableRecord) -> impl Future<Output = Option<BackupState>>;

@@ -11,7 +11,6 @@ mod chunked;
 mod connection;
 mod credentials;
 mod error;
-mod expiry;
 mod gzip;
 mod large_requests;
 mod log_limit;

@@ -36,10 +36,6 @@ pub struct ServerConfig {
     pub transfer_timeout: Duration,
     /// The time after which a connection without requests is closed.
     pub idle_timeout: Duration,
-    /// The number of items per second that [`Server::run_expiry`] reads.
-    pub expiry_scan_rate: u32,
-    /// The minimum time between the starts of two passes of [`Server::run_expiry`].
-    pub expiry_interval: Duration,
     pub(crate) audit_log: Arc<AuditLog>,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
@@ -55,8 +51,6 @@ impl ServerConfig {
             max_buffered_bytes: 128 << 20,
             transfer_timeout: Duration::from_secs(20),
             idle_timeout: Duration::from_secs(300),
-            expiry_scan_rate: 500,
-            expiry_interval: Duration::from_secs(5),
             audit_log: Arc::default(),
             buffered_bytes: Arc::default(),
             read_capacity: Arc::default(),
@@ -114,7 +108,7 @@ impl<B: Backend> Server<B> {
     }
 
     /// Starts a graceful shutdown: idle connections close at once, and the others after their current response. The
-    /// caller stops accepting, and waits for its [`Self::serve_connection`] and [`Self::run_expiry`] futures.
+    /// caller stops accepting, and waits for its [`Self::serve_connection`] futures.
     pub fn begin_shutdown(&self) {
         self.is_shutting_down.set(true);
         self.shutdown.notify_waiters();

@@ -85,6 +85,15 @@ impl Decimal {
         Some(if self.is_negative { -magnitude } else { magnitude })
     }
 
+    /// Returns the least integer that is not below the number, unless the number is negative or that does not fit.
+    pub fn round_up_to_u64(self) -> Option<u64> {
+        let magnitude = match usize::try_from(-self.exponent) {
+            Ok(digit_count) => POWERS_OF_TEN.get(digit_count).map_or(1, |&power| self.coefficient.div_ceil(power)),
+            Err(_) => self.scale_coefficient(0)?,
+        };
+        u64::try_from(magnitude).ok().filter(|_| !self.is_negative)
+    }
+
     /// Returns the magnitude in units of `10^exponent`.
     fn scale_coefficient(self, exponent: i32) -> Option<u128> {
         self.coefficient.checked_mul(*POWERS_OF_TEN.get(usize::try_from(self.exponent - exponent).ok()?)?)

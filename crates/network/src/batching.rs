@@ -88,6 +88,8 @@ pub(crate) struct Batching {
     turn_peak_ns: f64,
     sampled_at: MonotonicTime,
     next_batch_at: MonotonicTime,
+    /// The queueing delays of the frames of the current turn.
+    pub frame_delays: Vec<Duration>,
 }
 
 impl Batching {
@@ -98,6 +100,7 @@ impl Batching {
             turn_peak_ns: 0.0,
             sampled_at: MonotonicTime(0),
             next_batch_at: MonotonicTime(0),
+            frame_delays: Vec::new(),
         }
     }
 
@@ -115,7 +118,9 @@ impl Batching {
         let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
         if now != self.sampled_at {
             self.turn_peak_ns = 0.0;
+            self.frame_delays.clear();
         }
+        self.frame_delays.push(Duration::from_nanos(delay_ns as u64));
         let interval_count = (now - std::mem::replace(&mut self.sampled_at, now)).div_duration_f64(SAMPLE_INTERVAL);
         let weight =
             if self.get_queueing_delay() > self.config.max_flush_delay { interval_count.max(1.0) } else { 1.0 };

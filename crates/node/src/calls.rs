@@ -21,6 +21,7 @@ pub(crate) enum CallOrigin {
     Agent { call_id: u64 },
     Catalog { token: u64, call: Option<CallIdentity> },
     Job { token: u64 },
+    ExpiryPermit { expires_at: MonotonicTime },
     RetryLookup { index: usize },
     RetryListing { table_id: TableId, group_id: GroupId },
 }
@@ -69,6 +70,7 @@ impl Node {
             }
             CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
             CallOrigin::Job { token } => self.respond_to_job(token, JobResponse::Call(result)),
+            CallOrigin::ExpiryPermit { expires_at } => self.grant_expiry_permit(expires_at, result),
             CallOrigin::RetryLookup { index } => {
                 self.lookup_call_count -= 1;
                 self.finish_lookup_call(index, result);

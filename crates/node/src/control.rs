@@ -1,6 +1,7 @@
 //! Connects the control plane's agent to the replicas and the router, and forwards catalog requests.
 
 use crate::calls::CallOrigin;
+use crate::expiry::TIME_REQUEST_TOKEN;
 use crate::groups::{LedGroups, apply_placement};
 use crate::message::Message;
 use crate::node::Node;
@@ -113,6 +114,9 @@ impl Node {
                     let effect = controller_effect.unwrap_or_else(coppicedb_partition::build_recovery_effect);
                     self.host.recover_group(group_id, last_position, vec![effect]);
                 }
+                AgentOutput::AdminResponse { request_id: TIME_REQUEST_TOKEN, result } => {
+                    self.handle_expiry_time(result)
+                }
                 AgentOutput::AdminResponse { request_id, result } => self.admin_responses.push((request_id, result)),
             }
         }
@@ -126,6 +130,7 @@ impl Node {
             self.groups.account_for_records(&mut self.host);
             self.stalls.check_groups(self.now, &self.host, &self.map);
             self.run_agent(|agent, now, node| agent.handle_tick(now, node));
+            self.renew_expiry_permit();
         }
     }
 

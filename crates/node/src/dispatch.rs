@@ -2,6 +2,7 @@
 //!
 //! Invariant: only agent messages are accepted from another cluster. [`crate::history_filter`] decides about the others.
 
+use crate::bulk::classify_request;
 use crate::groups::{IncomingRequest, Requester};
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::node::Node;
@@ -87,19 +88,28 @@ impl Node {
                     Deadline::AfterMicros(timeout_us) => self.now + Duration::from_micros(timeout_us),
                     Deadline::At { .. } | Deadline::Expired => MonotonicTime::default(),
                 };
-                let requester = Requester { node_id, try_id, group_id, is_cleanup: request.is_cleanup() };
+                let requester = Requester {
+                    node_id,
+                    try_id,
+                    group_id,
+                    is_cleanup: request.is_cleanup(),
+                    bulk_step: classify_request(&request),
+                };
                 let incoming = IncomingRequest { requester, request, deadline, term_confirmation };
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
             Message::ReadFromFollower { gateway_id, term_confirmation, read, .. } => {
                 let ForwardedRead { try_id, group_id, timeout, request } = read;
-                let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false };
+                let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false, bulk_step: None };
                 let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, term_confirmation };
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));
             }
-            Message::Reply(Reply { try_id, result, queueing_delay_us }) => {
+            Message::Reply(Reply { try_id, result, queueing_delay_us, bulk_charge }) => {
+                if let Some(charge) = bulk_charge {
+                    self.handle_bulk_charge(try_id, *charge);
+                }
                 let queueing_delay = Duration::from_micros(queueing_delay_us.into());
                 self.run_router(|router, context| router.handle_reply(context, try_id, result, queueing_delay));
             }

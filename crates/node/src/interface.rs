@@ -1,5 +1,6 @@
 //! The configuration, output, errors and metrics of a [`crate::Node`].
 
+use coppicedb_budget::{Budget, BudgetStatistics};
 use coppicedb_controller::AdminResult;
 use coppicedb_network::{BatchingConfig, PeerCounters};
 use coppicedb_partition::PartitionConfig;
@@ -45,6 +46,8 @@ pub struct NodeConfig {
     pub router: RouterConfig,
     /// When frames are delayed or sent through the grid.
     pub batching: BatchingConfig,
+    /// The budget of the process, whose shards must share the origin of their clocks. With `None`, the node has its own.
+    pub budget: Option<Budget>,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,
     /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
@@ -68,6 +71,7 @@ impl NodeConfig {
             replica: ReplicaConfig { log_memory_bytes: usize::MAX, ..ReplicaConfig::default() },
             router: RouterConfig::default(),
             batching: BatchingConfig::default(),
+            budget: None,
             read_unix_seconds: || 0,
             read_clock_error: || Some(Duration::ZERO),
             peer_address,
@@ -118,6 +122,8 @@ pub struct NodeMetrics {
     pub storage: StorageStatistics,
     /// Frames and messages.
     pub peers: PeerCounters,
+    /// The background work of the whole process.
+    pub budget: BudgetStatistics,
     /// How long the node's inputs wait for a turn, which is the signal of flow control.
     pub turn_delay: Duration,
     /// Client requests that wait for a credit.

@@ -7,10 +7,12 @@
 //! reports a disconnect. The node itself relays frames for peers that cannot reach each other, so the frames between
 //! two nodes can overtake each other.
 
+mod bulk;
 mod calls;
 mod control;
 mod delegated_replies;
 mod dispatch;
+mod expiry;
 mod groups;
 mod history_filter;
 mod interface;

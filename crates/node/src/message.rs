@@ -1,5 +1,6 @@
 //! The messages between nodes, and how urgent each is. A change of their encoding needs a new frame format version.
 
+use crate::bulk::BulkCharge;
 use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, Payload, TrafficClass};
@@ -28,6 +29,8 @@ pub(crate) struct Reply {
     pub result: GroupResult,
     /// The queueing delay of the leader's node, by which the gateway sizes its window for the group.
     pub queueing_delay_us: u32,
+    /// Present if the request was a bulk request and has been executed.
+    pub bulk_charge: Option<Box<BulkCharge>>,
 }
 
 /// A message in a frame. `R` is a [`GroupRequest`], or a reference to one while encoding.

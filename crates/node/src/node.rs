@@ -4,10 +4,12 @@
 //! pause of the process therefore cannot make an expired write look current. No output leaves a turn in which the
 //! storage has failed.
 
+use crate::bulk::HeldResponses;
 use crate::calls::CallOrigin;
 use crate::control::AGENT_RECORD_KEY;
 use crate::delegated_replies::DelegatedReplies;
 use crate::dispatch::Origin;
+use crate::expiry::PermitRenewal;
 use crate::groups::{GroupContext, LedGroups};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
@@ -18,7 +20,6 @@ use crate::tasks::TaskQueue;
 use crate::write_lookups::{LookupOwner, WriteLookup};
 use crate::{NodeConfig, NodeError, NodeMetrics, Output};
 use coppicedb_controller::{AdminRequest, AdminResult, Agent, AgentConfig};
-use coppicedb_model::{Key, KeyRange};
 use coppicedb_network::{Received, Sender};
 use coppicedb_partition::PartitionLeader;
 use coppicedb_protocol::{
@@ -61,6 +62,8 @@ pub struct Node {
     pub(crate) peers: Peers,
     pub(crate) slowness: SlownessMonitor,
     pub(crate) stalls: StallMonitor,
+    pub(crate) expiry: PermitRenewal,
+    pub(crate) held_responses: HeldResponses,
     pub(crate) task_queue: TaskQueue,
     pub(crate) call_origins: Slab<CallOrigin>,
     /// Those of them that belong to `write_lookups`.
@@ -92,6 +95,9 @@ impl Node {
         let NodeConfig { peer_address, api_url, machine, zone, mut replica, mut router, .. } = config;
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
         router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
+
+        let budget = config.budget.unwrap_or_default();
+        replica.budget = budget.clone();
 
         let slowness = SlownessMonitor::new(&replica, now);
         let mut rng = fastrand::Rng::with_seed(seed);
@@ -125,9 +131,11 @@ impl Node {
             host,
             groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
-            peers: Peers::new(id, rng.u64(..), config.batching),
+            peers: Peers::new(id, rng.u64(..), config.batching, budget),
             slowness,
             stalls: StallMonitor::default(),
+            expiry: PermitRenewal::default(),
+            held_responses: HeldResponses::default(),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
             lookup_call_count: 0,
@@ -224,6 +232,7 @@ impl Node {
         );
         self.slowness.meter.observe_store_stall(self.host.get_store_stall_duration());
         self.process_inputs();
+        self.observe_foreground(timer_lateness);
         if self.slowness.advance_window(self.now) {
             self.publish_degradation();
         }
@@ -274,11 +283,6 @@ impl Node {
         self.slowness.meter.record_turn_duration(duration);
     }
 
-    /// See [`coppicedb_router::RouteCache::find_first_owner`].
-    pub fn find_first_owner(&self, range: &KeyRange) -> Option<(GroupId, Key)> {
-        self.router.get_routes().find_first_owner(range, &self.map)
-    }
-
     /// Returns the time at which [`Self::finish_turn`] is due even without an input. It can be in the past.
     pub fn get_next_deadline(&self) -> MonotonicTime {
         let can_resume_inputs = !self.deferred_inputs.is_empty() && !self.agent.is_awaiting_join_addresses(self.now);
@@ -291,10 +295,14 @@ impl Node {
             .min(self.groups.get_next_deadline())
             .min(self.agent.get_next_tick())
             .min(self.peers.network.get_next_flush());
-        [self.router.get_next_deadline(), self.recreated_tables.get_next_deadline()]
-            .into_iter()
-            .flatten()
-            .fold(deadline, Ord::min)
+        [
+            self.router.get_next_deadline(),
+            self.recreated_tables.get_next_deadline(),
+            self.held_responses.get_next_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(deadline, Ord::min)
     }
 
     /// Returns the node's copy of the cluster map. A turn that changes it replaces the `Arc`.
@@ -336,6 +344,7 @@ impl Node {
             replica: self.host.get_statistics(),
             storage: self.host.get_storage().get_statistics(),
             peers: self.peers.network.get_counters(),
+            budget: self.peers.budget.budget.get_statistics(self.now.into()),
             turn_delay: self.peers.queueing_delay.get_delay(),
             waiting_request_count: self.router.get_waiting_count(),
             queueing_delay: self.peers.network.get_queueing_delay(),
@@ -410,22 +419,35 @@ impl Node {
         self.inputs = inputs;
     }
 
+    /// Returns why the node serves no client, if it does not.
+    pub(crate) fn find_client_refusal(&self) -> Option<&'static str> {
+        if self.shutdown_started_at.is_some() {
+            Some("the node is shutting down")
+        } else if self.map.cluster_id == 0 {
+            Some("the node has not joined a cluster")
+        } else if self.agent.find_history_problem().is_some() {
+            Some("the node has another history than its cluster")
+        } else if self.agent.find_preferred_cluster(self.now).is_some() {
+            Some("another cluster has the same join addresses")
+        } else {
+            None
+        }
+    }
+
     fn start_request(&mut self, token: u64, request: ClientRequest, deadline: MonotonicTime) {
         self.router.set_withdrawn(token, false);
-        if self.shutdown_started_at.is_some() {
-            self.router.refuse_request(token, &request, "the node is shutting down");
-        } else if self.map.cluster_id == 0 {
-            self.router.refuse_request(token, &request, "the node has not joined a cluster");
-        } else if self.agent.find_history_problem().is_some() {
-            self.router.refuse_request(token, &request, "the node has another history than its cluster");
-        } else if self.agent.find_preferred_cluster(self.now).is_some() {
-            self.router.refuse_request(token, &request, "another cluster has the same join addresses");
+        if let Some(reason) = self.find_client_refusal() {
+            self.router.refuse_request(token, &request, reason);
         } else {
             match request {
                 ClientRequest::Catalog(request) => self.start_catalog_request(token, request, deadline),
                 ClientRequest::Write(write, call) => self.start_write(PendingWrite { token, write, call, deadline }),
                 ClientRequest::FindWrites { table_name, calls } => {
                     self.start_lookup(LookupOwner::Query { token, calls, deadline }, table_name.into());
+                }
+                ClientRequest::Scan(mut scan, try_number) => {
+                    self.peers.budget.limit_page(&mut scan, self.now);
+                    self.route_request(token, ClientRequest::Scan(scan, try_number), deadline);
                 }
                 ClientRequest::Job(request) => self.start_job_request(token, *request, deadline),
                 request => self.route_request(token, request, deadline),
@@ -466,7 +488,11 @@ impl Node {
 
     fn fill_output(&mut self, output: &mut Output) {
         self.peers.network.flush_frames(self.clock.get_latest(), &mut output.frames);
-        output.responses.append(&mut self.router.get_output_mut().responses);
+        self.held_responses.pass_responses(
+            &mut self.router.get_output_mut().responses,
+            &mut output.responses,
+            self.now,
+        );
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();
         output.log_jobs.extend(storage.take_log_job());

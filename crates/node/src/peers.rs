@@ -1,7 +1,9 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
+use crate::bulk::ShardBudget;
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::queueing_delay::QueueingDelayMeter;
+use coppicedb_budget::Budget;
 use coppicedb_controller::Agent;
 use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
@@ -20,14 +22,16 @@ pub(crate) struct Peers {
     pub loopback: VecDeque<Message>,
     pub network: Network,
     pub queueing_delay: QueueingDelayMeter,
+    pub budget: ShardBudget,
 }
 
 impl Peers {
-    pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
+    pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig, budget: Budget) -> Self {
         Self {
             node_id,
             loopback: VecDeque::new(),
             queueing_delay: QueueingDelayMeter::default(),
+            budget: ShardBudget::new(budget),
             network: Network::new(node_id, incarnation, batching),
         }
     }
@@ -35,7 +39,7 @@ impl Peers {
     /// Returns the reply to a request, with this node's queueing delay.
     pub fn create_reply(&self, try_id: TryId, result: GroupResult) -> Reply {
         let queueing_delay_us = self.queueing_delay.get_delay().as_micros().try_into().unwrap_or(u32::MAX);
-        Reply { try_id, result, queueing_delay_us }
+        Reply { try_id, result, queueing_delay_us, bulk_charge: None }
     }
 
     /// Queues `message`, or drops it if the node's address is unknown.
@@ -81,6 +85,7 @@ impl Transport for RouterTransport<'_> {
         request: &GroupRequest,
         deadline: MonotonicTime,
     ) -> Delivery {
+        self.peers.budget.observe_request(self.agent.get_map(), request);
         if node_id == self.peers.node_id {
             let deadline = Deadline::At { incarnation: self.peers.network.get_incarnation(), time: deadline };
             let message =
@@ -119,6 +124,7 @@ impl Transport for RouterTransport<'_> {
         request: &GroupRequest,
         deadline: MonotonicTime,
     ) -> bool {
+        self.peers.budget.observe_request(self.agent.get_map(), request);
         let read = ForwardedRead { try_id, group_id, timeout: deadline - self.now, request };
         self.peers.network.send_message(follower_id, &Message::ReadThroughFollower { leader_id, read }, Duration::ZERO)
     }

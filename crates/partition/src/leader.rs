@@ -1,5 +1,6 @@
 //! The entry points of a data group's leader, and the order in which its components run.
 
+use crate::expiry::{Expirer, ExpiryDemand, ExpiryPermit, find_expiry_demand};
 use crate::group::Group;
 use crate::inspection::{find_in_doubt_attempts, inspect_group, measure_leaves};
 use crate::migration::{
@@ -13,8 +14,8 @@ use crate::tables::TableDropper;
 use crate::timer::{BACKGROUND_STEP_INTERVAL, PeriodicTimer};
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, FeedBacklog, GroupCommand, GroupError, GroupLeader, GroupLoad, GroupRequest, GroupResponse, GroupResult,
-    LeaderContext, MAX_CLEANUP_DELAY, MonotonicTime, RecoveryProgress, RequestId, encode,
+    AttemptId, ClusterMap, FeedBacklog, GroupCommand, GroupError, GroupLeader, GroupLoad, GroupRequest, GroupResponse,
+    GroupResult, LeaderContext, MAX_CLEANUP_DELAY, MonotonicTime, RecoveryProgress, RequestId, encode,
 };
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ pub struct PartitionLeader {
     settlement: Option<Settlement>,
     scheduler: Scheduler,
     reshaper: Reshaper,
+    expirer: Expirer,
     table_dropper: TableDropper,
     maintenance_timer: PeriodicTimer,
     /// No tick is due before this time, because a full batch could not be proposed.
@@ -43,6 +45,7 @@ impl PartitionLeader {
             scheduler: Scheduler::new(&group.config),
             group,
             reshaper: Reshaper::default(),
+            expirer: Expirer::default(),
             table_dropper: TableDropper::default(),
             maintenance_timer: PeriodicTimer::default(),
             suspended_until: context.now,
@@ -85,6 +88,16 @@ impl PartitionLeader {
     /// Returns the feeds for which the group can have undelivered changes.
     pub fn list_feed_backlogs(&self) -> Vec<FeedBacklog> {
         self.group.feeds.list_backlogs()
+    }
+
+    /// Returns what time to live needs, if the synchronized clocks have passed `unix_seconds`.
+    pub fn find_expiry_demand(&self, map: &ClusterMap, unix_seconds: Option<u64>) -> ExpiryDemand {
+        find_expiry_demand(&self.group.tree, map, unix_seconds)
+    }
+
+    /// Lets the leader delete expired items until the permit ends. It can make the next tick earlier.
+    pub fn set_expiry_permit(&mut self, permit: ExpiryPermit) {
+        self.expirer.set_permit(permit);
     }
 
     /// Drops the outcome markers of an attempt whose ledger key is committed.
@@ -268,6 +281,7 @@ impl GroupLeader for PartitionLeader {
         if !context.store.is_batch_full() {
             self.scheduler.retry_deferred_writes(context, &mut self.group);
         }
+        self.expirer.run_due_step(context, &mut self.group, &mut self.scheduler);
         self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
@@ -283,6 +297,7 @@ impl GroupLeader for PartitionLeader {
             self.group.migrations.get_next_step(),
             self.group.records.get_next_index_step(),
             self.group.size_splitter.get_next_step(),
+            self.expirer.get_next_step(),
         ];
         let periodic_tick = self.maintenance_timer.get_due_time().min(self.reshaper.get_next_step());
         optional_ticks.into_iter().flatten().fold(periodic_tick, Ord::min).max(self.suspended_until)

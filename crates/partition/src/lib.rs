@@ -5,6 +5,7 @@
 
 mod change_log;
 mod config;
+mod expiry;
 mod feed;
 mod group;
 mod inspection;
@@ -27,6 +28,7 @@ mod tree;
 mod versions;
 
 pub use config::{ConflictRule, PartitionConfig};
+pub use expiry::{ExpiryDemand, ExpiryPermit};
 pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
 pub use loader::{LoadProgress, PartitionLoader};

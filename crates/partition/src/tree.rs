@@ -3,6 +3,7 @@
 //! Invariant: a key that the group ever owned is in exactly one of the two maps, so the tree alone reaches every key
 //! from its root. Forwarders within the group route nothing, so only the most recent ones are kept, for display.
 
+use crate::expiry::ExpiryBound;
 use crate::layout::{METADATA, RecordKind};
 use crate::shape::Traffic;
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
@@ -76,11 +77,13 @@ pub(crate) struct Leaf {
     pub(crate) traffic: Traffic,
     /// The usage in the stored record, which lags by a bounded amount.
     pub(crate) saved_usage: Usage,
+    /// `None` until time to live scans the leaf under this leader.
+    pub(crate) expiry_bound: Option<ExpiryBound>,
 }
 
 impl Leaf {
     fn new(record: LeafRecord, traffic: Traffic) -> Self {
-        Self { saved_usage: record.shape.usage, record, traffic }
+        Self { saved_usage: record.shape.usage, record, traffic, expiry_bound: None }
     }
 
     pub(crate) fn get_table_id(&self) -> TableId {

@@ -69,12 +69,14 @@ pub struct CallIdentity {
     pub signed_at: Option<RequestDate>,
     /// `None` without a verified signature, or if a replay could pass for another call anyway.
     pub replay_window: Option<ReplayWindow>,
+    /// The call is one item of a batch, and so bulk work.
+    pub is_in_batch: bool,
 }
 
 impl CallIdentity {
     /// Returns a try of a call whose `id` no other call has.
     pub fn new(id: u128, try_number: TryNumber) -> Self {
-        Self { id, try_number, nonce: UNIQUE_ID_NONCE, signed_at: None, replay_window: None }
+        Self { id, try_number, nonce: UNIQUE_ID_NONCE, signed_at: None, replay_window: None, is_in_batch: false }
     }
 
     /// Returns whether an earlier try may have been applied, or may still be in flight.

@@ -122,6 +122,10 @@ pub struct PartitionCounters {
     pub isolation_count: u64,
     /// Cuts at the hot end of ascending or descending keys.
     pub sequential_cut_count: u64,
+    /// Items that time to live deleted.
+    pub expired_item_count: u64,
+    /// The size of the items that time to live read and kept.
+    pub expiry_scanned_bytes: u64,
     /// Merges.
     pub merge_count: u64,
     /// Moves of an idle leaf that waited for a merge with its right neighbour.

@@ -7,6 +7,7 @@ use crate::{
     AttemptId, Barrier, ClusterMap, GroupId, GroupRequest, GroupResult, GroupStore, HybridClock, Keys, MonotonicTime,
     PartitionCounters, Route,
 };
+use coppicedb_budget::Budget;
 use coppicedb_model::Key;
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub struct LeaderContext<'a> {
     pub is_storage_saturated: bool,
     /// How long the node's inputs wait for a turn.
     pub queueing_delay: std::time::Duration,
+    /// Paces the background work of the node's process.
+    pub budget: &'a Budget,
     /// Each output is executed once its barrier is passed, in any order.
     pub outputs: &'a mut Vec<(Barrier, LeaderOutput)>,
 }

@@ -8,6 +8,13 @@ use std::time::Duration;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MonotonicTime(pub u64);
 
+impl From<MonotonicTime> for Duration {
+    /// Returns the time since the clock's origin.
+    fn from(time: MonotonicTime) -> Self {
+        Self::from_nanos(time.0)
+    }
+}
+
 impl Add<Duration> for MonotonicTime {
     type Output = Self;
 

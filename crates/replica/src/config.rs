@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use coppicedb_budget::Budget;
+
 /// Timeouts and limits of a [`crate::ReplicaHost`]. Any of them can change between restarts.
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -29,6 +31,8 @@ pub struct ReplicaConfig {
     pub snapshot_chunk_bytes: usize,
     /// The rate of all outgoing snapshots of the node.
     pub snapshot_bytes_per_second: u64,
+    /// Slows copies further while they would delay the foreground of the node's process.
+    pub budget: Budget,
     /// The rate at which the node sends old log entries to lagging followers, on top of twice their groups' write rate.
     pub catch_up_bytes_per_second: u64,
 }
@@ -47,6 +51,7 @@ impl Default for ReplicaConfig {
             min_spill_limit_bytes: 0,
             snapshot_chunk_bytes: 256 << 10,
             snapshot_bytes_per_second: 64 << 20,
+            budget: Budget::default(),
             catch_up_bytes_per_second: 2 << 20,
         }
     }

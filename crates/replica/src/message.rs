@@ -255,6 +255,8 @@ pub(crate) enum SnapshotOutcome {
     Received {
         chunk_count: u64,
         pause_ticks: u32,
+        /// What the budget of its process asks for before the next chunk.
+        pause: std::time::Duration,
         /// The transfer would need the log after this index, if the receiver restarted now or later.
         restart_index: Option<LogIndex>,
     },

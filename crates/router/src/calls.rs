@@ -261,6 +261,12 @@ impl Calls {
         }
     }
 
+    /// Returns the owner and the deadline of the call, if `try_id` is its current try.
+    pub fn find_owner(&self, try_id: TryId) -> Option<(Owner, MonotonicTime)> {
+        let progress = &self.find_try(try_id).map(|_| &self.calls[try_id.call_index])?.progress;
+        Some((progress.owner, progress.deadline))
+    }
+
     /// Starts to load the call of `try_id` into the processor's cache, and returns its owner and its request.
     pub fn preload_call(&self, try_id: TryId) -> Option<(&Owner, &GroupRequest)> {
         let call = self.calls.get(try_id.call_index)?;

@@ -156,6 +156,15 @@ pub trait Transport {
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId>;
 }
 
+/// Identifies the receiver of a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CallToken {
+    /// The token of [`crate::Router::submit_request`].
+    Request(u64),
+    /// The token of [`crate::Router::submit_call`].
+    Call(u64),
+}
+
 /// What the router can use during one call.
 #[allow(missing_docs)]
 pub struct RouterContext<'a> {

@@ -88,7 +88,8 @@ pub(crate) fn convert_result(result: Option<ClientResult>) -> Result<WriteOutcom
 impl Simulation {
     /// Returns the first try of a call with a new id.
     pub fn create_call(&self) -> CallIdentity {
-        CallIdentity::new(self.fork_rng().u128(..), 1)
+        let id = self.fork_rng().u128(..);
+        CallIdentity { is_in_batch: id.is_multiple_of(7), ..CallIdentity::new(id, 1) }
     }
 
     /// Makes `request` another HTTP request of its call. An even call id is from an SDK whose ids are unique.

@@ -121,6 +121,7 @@ impl<'a, B: Backend> Call<'a, B> {
         let nonce =
             if self.request.has_unique_id() { UNIQUE_ID_NONCE } else { *self.nonce.get_or_init(generate_nonce) };
         CallIdentity {
+            is_in_batch: false,
             id,
             try_number: self.request.get_try_number(),
             nonce,
@@ -293,7 +294,7 @@ impl Table {
 
 /// Returns the identity of the write at `index` of a batch.
 pub(super) fn derive_identity(batch: CallIdentity, index: usize) -> CallIdentity {
-    CallIdentity { id: xxh3_128_with_seed(&batch.id.to_le_bytes(), index as u64), ..batch }
+    CallIdentity { id: xxh3_128_with_seed(&batch.id.to_le_bytes(), index as u64), is_in_batch: true, ..batch }
 }
 
 /// Fails with `message` if two of `keys` are equal, which depends on the key schema.

@@ -25,7 +25,6 @@ use crate::message::Request;
 use crate::request_context::RequestContext;
 use crate::{Backend, Operation, Server};
 use call::Call;
-pub(crate) use page::{MAX_PAGE_BYTES, build_hash_range, read_page};
 use std::sync::Arc;
 use write::ActionType;
 

@@ -23,7 +23,7 @@ use serde::Deserialize;
 use std::{cell::Cell, ops::RangeInclusive};
 use tokio::time::Instant;
 
-pub(crate) const MAX_PAGE_BYTES: u32 = 1 << 20;
+const MAX_PAGE_BYTES: u32 = 1 << 20;
 /// The memory of an item in a page beyond its size: its handle, its encoding and its allocation.
 const ITEM_OVERHEAD_BYTES: usize = 64;
 /// Hardly a smaller size allows enough distinct keys to fill a page.
@@ -164,14 +164,14 @@ impl PageInput<'_> {
 }
 
 /// Returns the keys of a table whose hash value is in `hashes`.
-pub(crate) fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) -> KeyRange {
+fn build_hash_range(table_id: TableId, hashes: &RangeInclusive<u64>) -> KeyRange {
     let build_boundary = |hash| KeyPosition { table_id, hash }.to_boundary();
     let end = hashes.end().checked_add(1).map_or_else(|| table_id.get_range().end, build_boundary);
     KeyRange { start: build_boundary(*hashes.start()), end }
 }
 
 /// Reads up to `max_item_count` items and about 1 MB. The range can be empty.
-pub(crate) async fn read_page(
+async fn read_page(
     backend: &impl Backend,
     create_request: fn(ScanRequest, TryNumber) -> ClientRequest,
     request: ScanRequest,

@@ -1,11 +1,11 @@
 //! A backend that keeps one node's data in memory, records its requests and fails the ones that a test selects.
 
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
-use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId};
+use coppicedb_model::{Change, Direction, Item, Key, TableId};
 use coppicedb_protocol::*;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 /// Runs before each request. An error replaces the execution.
 pub type Interceptor = Box<dyn FnMut(&MemoryBackend, &ClientRequest) -> Option<ClientError>>;
@@ -24,14 +24,6 @@ pub struct MemoryBackend {
     /// A transaction with a committed token is answered even if it names a deleted table.
     pub checks_token_first: Cell<bool>,
     pub latency: Cell<Duration>,
-    pub agreed_unix_seconds: Cell<Option<u64>>,
-    /// The keys of `GroupId(2)` and the following groups, in ascending order. All others belong to `GroupId(1)`.
-    pub migrated_ranges: RefCell<Vec<KeyRange>>,
-    /// A scan that overlaps one of them fails at its deadline.
-    pub silent_ranges: RefCell<Vec<KeyRange>>,
-    pub expiry_range: RefCell<Option<RangeInclusive<u64>>>,
-    /// Without it, a scan for expired items starts at the first value of `expiry_range`.
-    pub expiry_generator: RefCell<Option<fastrand::Rng>>,
 }
 
 impl MemoryBackend {
@@ -198,10 +190,8 @@ impl Backend for MemoryBackend {
         let is_pause =
             matches!(request, ClientRequest::Catalog(_)) && self.latency.get() > coppicedb_protocol::REQUEST_TIMEOUT;
         let response_time = tokio::time::Instant::now() + self.latency.get();
-        let is_silent = matches!(&request, ClientRequest::Scan(scan, _)
-            if self.silent_ranges.borrow().iter().any(|range| !range.intersect(&scan.range).is_empty()));
-        let is_late = is_silent || (response_time >= deadline && !is_pause);
-        if is_silent || !self.latency.get().is_zero() {
+        let is_late = response_time >= deadline && !is_pause;
+        if !self.latency.get().is_zero() {
             tokio::time::sleep_until(if is_late { deadline } else { response_time }).await;
         }
         if is_late {
@@ -248,25 +238,6 @@ impl Backend for MemoryBackend {
 
     async fn fetch_backup_state(&self, _: &TableRecord) -> Option<coppicedb_api::BackupState> {
         Some(coppicedb_api::BackupState::default())
-    }
-
-    async fn find_first_owner(&self, range: &KeyRange) -> Option<(GroupId, Key)> {
-        let migrated_ranges = (2..).zip(self.migrated_ranges.borrow().clone());
-        let parts = migrated_ranges.flat_map(|(id, KeyRange { start, end })| [(GroupId(1), start), (GroupId(id), end)]);
-        let (group_id, end) = parts.chain([(GroupId(1), range.end.clone())]).find(|(_, end)| range.start < *end)?;
-        Some((group_id, end.min(range.end.clone())))
-    }
-
-    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        self.agreed_unix_seconds.get()
-    }
-
-    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
-        self.expiry_range.borrow().clone()
-    }
-
-    fn choose_random_value(&self, range: RangeInclusive<u64>) -> u64 {
-        self.expiry_generator.borrow_mut().as_mut().map_or(*range.start(), |generator| generator.u64(range))
     }
 
     /// Echoes the request.

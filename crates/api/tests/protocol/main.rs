@@ -7,7 +7,6 @@ mod client;
 mod connection;
 mod deadlines;
 mod encodings;
-mod expiry;
 mod fuzz;
 mod half_close;
 mod items;

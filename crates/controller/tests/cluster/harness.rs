@@ -414,6 +414,7 @@ impl Cluster {
             counters: &mut PartitionCounters::default(),
             is_storage_saturated: false,
             queueing_delay: Duration::ZERO,
+            budget: &Default::default(),
             outputs: &mut self.controller_outputs,
         };
         let started_at = Instant::now();

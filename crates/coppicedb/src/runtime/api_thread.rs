@@ -97,10 +97,6 @@ impl ApiThread {
             background_tasks
                 .spawn_local(async move { coppicedb_backup::run_node(&BackupHost(server.get_backend())).await });
         }
-        if is_last_thread && self.shard_index == 0 {
-            let server = Rc::clone(&server);
-            background_tasks.spawn_local(async move { server.run_expiry().await });
-        }
         spawn_local(async move {
             while let Some(ClientConnection { stream, shard_index, permit, tickets, release_sender }) =
                 self.connections.recv().await

@@ -5,13 +5,13 @@ use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, ShardState, SharedState};
 use coppicedb_api::{Backend, BackupState, OtherRequest, OtherResponse, RequestRecord, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
-use coppicedb_model::{Key, KeyRange, TableId};
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, GroupId, MonotonicTime, NodeId};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
 use slab::Slab;
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
 use std::task::{Poll, Waker};
-use std::{future::poll_fn, ops::RangeInclusive, time::Duration};
+use std::{future::poll_fn, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
 /// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
@@ -153,24 +153,6 @@ impl Backend for NodeBackend {
         }
     }
 
-    fn get_expiry_range(&self) -> Option<RangeInclusive<u64>> {
-        let map = self.get_cluster_map();
-        let nodes = map.nodes.values().filter(|node| node.can_receive_replicas() && node.shard_index == 0);
-        let node_ids: Vec<_> = nodes.map(|node| node.id).collect();
-        compute_hash_share(&node_ids, self.get_node_id())
-    }
-
-    async fn find_first_owner(&self, range: &KeyRange) -> Option<(GroupId, Key)> {
-        self.shared.call_shard(self.shard_index, |reply| CoreInput::FindFirstOwner(range.clone().into(), reply)).await?
-    }
-
-    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
-        match self.shared.call_admin(AdminRequest::Time).await {
-            Some(Ok(AdminResponse::Time(time))) => time.expiry_unix_seconds,
-            _ => None,
-        }
-    }
-
     async fn fetch_backup_state(&self, table: &coppicedb_protocol::TableRecord) -> Option<BackupState> {
         BackupHost(self).fetch_table_state(table).await
     }
@@ -188,33 +170,6 @@ impl Backend for NodeBackend {
         let filter = self.shared.slow_request_filter.as_ref();
         if let Some(request) = filter.and_then(|filter| filter.select_request(record, self.shared.get_start_time())) {
             self.send_input(CoreInput::SlowRequest(request));
-        }
-    }
-}
-
-/// Divides the hash space equally among `node_ids` and returns the share of `node_id`.
-fn compute_hash_share(node_ids: &[NodeId], node_id: NodeId) -> Option<RangeInclusive<u64>> {
-    let index = node_ids.iter().position(|&id| id == node_id)?;
-    let compute_start = |index: usize| ((index as u128) << 64) / node_ids.len() as u128;
-    Some(compute_start(index) as u64..=(compute_start(index + 1) - 1) as u64)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn test_hash_shares_cover_every_value_once() {
-        for node_count in 1..20 {
-            let node_ids: Vec<_> = (1..=node_count).map(NodeId).collect();
-            let mut next_value = 0;
-            for &node_id in &node_ids {
-                let share = compute_hash_share(&node_ids, node_id).unwrap();
-                assert_eq!(u128::from(*share.start()), next_value);
-                next_value = u128::from(*share.end()) + 1;
-            }
-            assert_eq!(next_value, 1 << 64);
-            assert_eq!(compute_hash_share(&node_ids, NodeId(99)), None);
         }
     }
 }

@@ -107,8 +107,11 @@ impl Host for BackupHost<'_> {
         }
     }
 
-    fn fetch_agreed_unix_seconds(&self) -> impl Future<Output = Option<u64>> {
-        self.0.fetch_agreed_unix_seconds()
+    async fn fetch_agreed_unix_seconds(&self) -> Option<u64> {
+        match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
+            Some(Ok(AdminResponse::Time(time))) => time.expiry_unix_seconds,
+            _ => None,
+        }
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> {

@@ -131,9 +131,6 @@ impl CoreLoop {
             CoreInput::Admin(request, reply) => {
                 node.submit_admin_request(self.admin_replies.insert(reply) as u64, *request);
             }
-            CoreInput::FindFirstOwner(range, reply) => {
-                reply.send(node.find_first_owner(&range)).ok();
-            }
             CoreInput::Metrics(reply) => {
                 let core = CoreMetrics {
                     transport: self.transport.get_counters(),

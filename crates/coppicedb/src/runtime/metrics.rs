@@ -10,6 +10,7 @@ use super::shared::{ShardState, SharedState};
 use super::waits::list_wait_metrics;
 use coppicedb_api::{Operation, Permissions, RequestRecord};
 use coppicedb_backup::BackupStatus;
+use coppicedb_budget::{BudgetStatistics, JobKind};
 use coppicedb_node::{Node, NodeMetrics};
 use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
@@ -18,7 +19,10 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::SystemTime};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 13] = [
+const MAXIMUM_SUFFIXES: [&str; 16] = [
+    "budget_cores",
+    "budget_cost_seconds_total",
+    "budget_pause_seconds_total",
     "_remaining_percent",
     "clock_unsynchronized",
     "_stall_milliseconds_total",
@@ -243,6 +247,21 @@ fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &
     ]);
 }
 
+/// All shards report the same values, which are those of their process.
+fn write_budget_metrics(writer: &mut MetricsWriter, budget: &BudgetStatistics) {
+    writer.start_family("budget_cores", "gauge", "Cores that background work may use, or 0 without a limit.");
+    writer.write_sample("", &[], budget.share.unwrap_or_default());
+    for (name, durations, help) in [
+        ("budget_cost_seconds_total", budget.costs, "Estimated CPU time of background work."),
+        ("budget_pause_seconds_total", budget.pauses, "Time for which background work has waited for the budget."),
+    ] {
+        writer.start_family(name, "counter", help);
+        for (kind, duration) in JobKind::ALL.into_iter().zip(durations) {
+            writer.write_sample("", &[("job", kind.get_name())], duration.as_secs_f64());
+        }
+    }
+}
+
 fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     let NodeMetrics { partition, router, replica, storage, peers, .. } = metrics;
     writer.start_family("request_redirects", "histogram", "Redirects that a request followed.");
@@ -252,6 +271,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
     for (limit, count) in &router.refusal_counts {
         writer.write_sample("", &[("limit", limit.get_name())], *count as f64);
     }
+    write_budget_metrics(writer, &metrics.budget);
     writer.start_family("intent_lifetime_seconds", "histogram", "Time from an intent's prepare to its resolution.");
     writer.write_durations(&[], &partition.intent_lifetimes);
     writer.write_values(&[
@@ -290,6 +310,8 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ),
         ("splits_total", partition.split_count, "Splits in groups that this node led, promotions included."),
         ("promotions_total", partition.promotion_count, "Hash keys that got a range leaf."),
+        ("expired_items_total", partition.expired_item_count, "Items that time to live deleted."),
+        ("expiry_scanned_bytes_total", partition.expiry_scanned_bytes, "Unexpired items that time to live read."),
         ("merges_total", partition.merge_count, "Merges of cold leaves."),
         ("migrations_total", partition.migration_count, "Outgoing migrations that finished."),
         ("aborted_migrations_total", partition.aborted_migration_count, "Outgoing migrations that were aborted."),

@@ -54,6 +54,7 @@ use anyhow::{Context, Result};
 use api_certificate::{ApiCertificate, register_reload_flag};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
+use coppicedb_budget::Budget;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
 use coppicedb_rocksdb::{DiskBudget, EngineKind, TableIo};
@@ -301,6 +302,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
         config.read_clock_error = wall_clock::read_clock_error;
     }
     config.memory_bytes = memory_bytes;
+    config.budget = Some(Budget::new(options.get_thread_count()));
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
     config.settings = options.shared.build_cluster_settings();
     config.router.is_gossip_frozen = options.shared.freeze_routes;

@@ -6,9 +6,8 @@ use super::mailbox::Mailbox;
 use super::metrics::{MetricsWriter, RequestMetrics};
 use super::slow_requests::{SlowRequest, SlowRequestFilter};
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, ShardMessage};
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, GroupId, MonotonicTime, PeerAddress};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, PeerAddress};
 use coppicedb_rpc::InitTokenDigest;
 use coppicedb_storage::StorageEvent;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
@@ -46,7 +45,6 @@ pub enum CoreInput {
     Withdraw(RequestToken),
     Shard(ShardMessage),
     Admin(Box<AdminRequest>, oneshot::Sender<AdminResult>),
-    FindFirstOwner(Box<KeyRange>, oneshot::Sender<Option<(GroupId, Key)>>),
     Metrics(oneshot::Sender<MetricsWriter>),
     SlowRequest(Box<SlowRequest>),
     Storage(StorageEvent),

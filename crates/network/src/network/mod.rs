@@ -225,6 +225,11 @@ impl Network {
         self.batching.get_queueing_delay()
     }
 
+    /// Returns how much longer than the fastest of its sender each direct frame of this turn has taken, once.
+    pub fn drain_frame_delays(&mut self) -> impl Iterator<Item = Duration> {
+        self.batching.frame_delays.drain(..)
+    }
+
     /// Returns how long frames wait for further messages at the current load.
     pub fn get_batch_interval(&self) -> Duration {
         self.batching.get_batch_interval(self.process_count)

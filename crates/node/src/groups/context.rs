@@ -1,7 +1,8 @@
 //! What a leader uses of its node, and the node's rules for refusing a request and for sending a reply.
 
-use crate::message::Message;
+use crate::message::{Message, Reply};
 use crate::peers::Peers;
+use coppicedb_budget::Step;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
@@ -25,6 +26,8 @@ pub(crate) struct Requester {
     pub group_id: GroupId,
     /// See [`GroupRequest::is_cleanup`].
     pub is_cleanup: bool,
+    /// See [`crate::bulk::classify_request`].
+    pub bulk_step: Option<Step>,
 }
 
 /// The parts of the node that leaders use.
@@ -50,7 +53,9 @@ impl GroupContext<'_> {
             result = Err(if is_write { GroupError::Unknown } else { GroupError::Overloaded(overload) });
         }
         let max_delay = if requester.is_cleanup && result.is_ok() { MAX_CLEANUP_DELAY } else { Duration::ZERO };
-        let reply = self.peers.create_reply(requester.try_id, result);
+        let bulk_charge =
+            requester.bulk_step.and_then(|step| self.peers.budget.charge_request(step, &result, self.now));
+        let reply = Reply { bulk_charge, ..self.peers.create_reply(requester.try_id, result) };
         self.peers.send_within(requester.node_id, Message::Reply(reply), max_delay);
     }
 
@@ -58,6 +63,7 @@ impl GroupContext<'_> {
     /// tell when it does. Returns whether it was sent.
     pub(super) fn delegate_reply(&mut self, requester: Requester, token: BarrierToken, result: &GroupResult) -> bool {
         if let Ok(response @ (GroupResponse::Write(_) | GroupResponse::Vote(_))) = result
+            && requester.bulk_step.is_none()
             && let Some(condition) = self.host.delegate_barrier(requester.group_id, token, requester.node_id)
             && response.count_item_bytes() <= LARGE_REPLY_BYTES
         {
@@ -86,7 +92,9 @@ impl GroupContext<'_> {
         if self.host.lacks_space(group_id) && !self.is_backup_state_write(request) {
             return Some(GroupError::DiskFull);
         }
-        let limit = if self.host.get_storage().get_health().is_backlogged {
+        let is_in_batch = matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch);
+        let is_shed = is_in_batch && self.peers.budget.budget.should_shed_writes(self.now.into());
+        let limit = if is_shed || self.host.get_storage().get_health().is_backlogged {
             Limit::StorageBacklog
         } else if self.host.is_backlogged(group_id) {
             Limit::ReplicationBacklog

@@ -133,6 +133,7 @@ impl LeaderExecutor {
             counters: &mut self.counters,
             is_storage_saturated,
             queueing_delay: context.peers.queueing_delay.get_delay(),
+            budget: &context.peers.budget.budget,
             outputs: &mut self.outputs,
         });
         if store.has_failed() {

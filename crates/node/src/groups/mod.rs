@@ -12,7 +12,9 @@ pub(crate) use context::{GroupContext, Requester};
 pub(crate) use executor::LeadershipId;
 
 use coppicedb_controller::Controller;
-use coppicedb_partition::{LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader, RecordIndexSize};
+use coppicedb_partition::{
+    ExpiryPermit, LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader, RecordIndexSize,
+};
 use coppicedb_protocol::{
     AttemptId, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore,
     LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload, PartitionCounters, Term,
@@ -119,6 +121,16 @@ impl LedGroups {
         }
         let memory_bytes: usize = self.iterate_index_sizes().map(|size| size.memory_bytes).sum();
         host.get_storage_mut().set_reserved_cache_bytes(memory_bytes as u64);
+    }
+
+    pub fn set_expiry_permit(&mut self, permit: ExpiryPermit) {
+        for leadership in self.leaderships.values_mut() {
+            if let LeaderStateMachine::Partition(partition) = &mut leadership.state_machine {
+                partition.set_expiry_permit(permit);
+                leadership.next_tick = partition.get_next_tick();
+                self.next_tick = self.next_tick.min(leadership.next_tick);
+            }
+        }
     }
 
     pub fn pop_released_output(&mut self) -> Option<(LeadershipId, LeaderOutput)> {
@@ -240,6 +252,9 @@ impl LedGroups {
 
     fn execute_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         let IncomingRequest { requester, request, deadline, term_confirmation } = incoming;
+        if requester.node_id != context.peers.node_id {
+            context.peers.budget.observe_request(context.map, &request);
+        }
         if let Some(error) = context.find_refusal(group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
         }

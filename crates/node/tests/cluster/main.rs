@@ -2,11 +2,13 @@
 
 mod admin_tables;
 mod bandwidth;
+mod bulk;
 mod calls;
 mod canceled_tokens;
 mod control_plane;
 mod degraded_nodes;
 mod detours;
+mod expiry;
 mod full_disks;
 mod harness;
 mod healed_partitions;

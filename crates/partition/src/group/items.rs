@@ -64,7 +64,7 @@ impl Group {
         self.write_item(context, key, |store| store.write(effect), old, new);
     }
 
-    /// The only writer of owned items: leaf sizes, split key scans and migrations follow the changes from here.
+    /// The only writer of owned items: leaf sizes, split key scans, migrations and time to live follow the changes from here.
     pub(crate) fn write_item(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -76,10 +76,13 @@ impl Group {
         write(context.store);
         let usage_change = new - old;
         self.migrations.record_change(key, new.get_size_bytes() as usize, usage_change.size_bytes);
+        let (_, leaf) = self.tree.leaves.get_mut(key).expect("the caller has checked the ownership");
+        if let Some(bound) = leaf.expiry_bound.as_mut().filter(|_| new.item_count > 0) {
+            bound.record_write(read_item(context.store, key).as_ref());
+        }
         if usage_change == Usage::default() {
             return;
         }
-        let (_, leaf) = self.tree.leaves.get_mut(key).expect("the caller has checked the ownership");
         leaf.record.shape.usage += usage_change;
         let max_unsaved_bytes = context.map.get_split_limits(leaf.get_table_id()).size_bytes / UNSAVED_SIZE_DIVISOR;
         if (leaf.record.shape.usage - leaf.saved_usage).size_bytes.unsigned_abs() > max_unsaved_bytes {

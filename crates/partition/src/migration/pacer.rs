@@ -1,9 +1,11 @@
 //! Paces the outgoing migrations of a group.
 //!
-//! Invariant: together they copy no faster than one migration alone may. See
+//! Invariant: together they copy no faster than one migration alone may. Unless they relieve a hot leader, the budget of
+//! the process can slow them, but only as far as a slowed copy. See
 //! `journal/decisions/241-pacing-of-migrations.md`.
 
 use crate::timer::BACKGROUND_STEP_INTERVAL;
+use coppicedb_budget::{JobKind, Step};
 use coppicedb_protocol::{LeaderContext, MonotonicTime};
 use std::time::Duration;
 
@@ -16,6 +18,8 @@ const MAX_RECORD_PAUSE: Duration = Duration::from_millis(16);
 pub(super) struct Pacer {
     /// Every outgoing migration corrects a small imbalance, which costs the requests less than a fast copy would.
     pub(super) is_slowed: bool,
+    /// An outgoing migration relieves a hot leader, so the foreground waits for it.
+    pub(super) is_urgent: bool,
     /// The items that were sent use up the rate limit until this time.
     pub(super) rate_limit_at: MonotonicTime,
 }
@@ -29,7 +33,14 @@ impl Pacer {
     pub(super) fn pace_items(&mut self, context: &LeaderContext<'_>, size_bytes: usize) {
         let seconds = size_bytes as f64 / context.map.settings.migration_rate.max(1) as f64;
         let due_at = MonotonicTime(context.now.0.saturating_sub(context.queueing_delay.as_nanos() as u64));
-        self.rate_limit_at = self.rate_limit_at.max(due_at) + Duration::from_secs_f64(seconds) * self.get_slowdown();
+        let duration = Duration::from_secs_f64(seconds);
+        let max_pause = if self.is_urgent { Duration::ZERO } else { duration * SLOWDOWN_FACTOR };
+        let step = Step::from_bytes(JobKind::Migration, size_bytes as u64);
+        let resume_at = context.now + context.budget.charge_step(step, max_pause, context.now.into());
+        self.rate_limit_at = self.rate_limit_at.max(due_at) + duration * self.get_slowdown();
+        if resume_at > context.now {
+            self.rate_limit_at = self.rate_limit_at.max(resume_at);
+        }
     }
 
     /// Returns the pause between two steps through the retry records, all of which each migration reads.

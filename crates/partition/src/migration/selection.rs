@@ -55,6 +55,7 @@ impl MigrationSource<'_> {
             }
         }
         self.migrations.pacer.is_slowed = is_slowed;
+        self.migrations.pacer.is_urgent |= plan.is_urgent;
         self.migrations.suspension.min_load = Some(plan.suspension_load);
         context.counters.slowed_move_count += u64::from(is_slowed && result.is_ok());
         result

@@ -163,6 +163,7 @@ impl MigrationSource<'_> {
             is_maybe_received: false,
             next_step_at: Some(context.now),
         };
+        self.migrations.pacer.is_urgent &= !self.migrations.outgoing.is_empty();
         self.migrations.outgoing.insert(id, outgoing);
         self.migrations.pacer.is_slowed = false;
         Ok(())

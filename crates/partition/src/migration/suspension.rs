@@ -68,6 +68,7 @@ impl MigrationSource<'_> {
             self.migrations.suspension.ends_at = Some(context.now + MAX_DURATION);
             self.migrations.suspension.next_refusal_at = context.now + REFUSAL_INTERVAL;
             self.migrations.pacer.is_slowed = false;
+            self.migrations.pacer.is_urgent = true;
             context.counters.suspension_count += 1;
         }
         None

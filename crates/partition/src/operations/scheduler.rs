@@ -14,7 +14,7 @@ use crate::group::Group;
 use crate::layout::ITEMS;
 use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
-use coppicedb_model::KeyRange;
+use coppicedb_model::{Item, Key, KeyRange};
 use coppicedb_protocol::{
     Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit,
     MonotonicTime, Overload, RequestId,
@@ -122,6 +122,46 @@ impl Scheduler {
         }
     }
 
+    /// Succeeds if the group can execute an operation now, whatever its keys are, and prepares the group for it.
+    fn admit_operation(
+        &self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        is_item_read: bool,
+        is_item_write: bool,
+    ) -> Result<(), BlockReason> {
+        if context.map.drop_version < group.state.get_drop_version() || context.map.version < group.feeds.get_version()
+        {
+            return Err(BlockReason::Refusal(GroupError::NotReady));
+        }
+        if context.store.is_batch_full() && !is_item_read {
+            return Err(BlockReason::FullBatch);
+        }
+        if self.pause.get_timeout().is_some() && is_item_write {
+            return Err(BlockReason::Pause);
+        }
+        group.follow_backup_table(context);
+        group.feeds.raise_version(context.store, context.map.feeds.version);
+        Ok(())
+    }
+
+    /// Returns whether the group can delete an expired item now, whatever its key is.
+    pub(crate) fn can_expire_items(&self, context: &mut LeaderContext<'_>, group: &mut Group) -> bool {
+        self.admit_operation(context, group, false, true).is_ok()
+    }
+
+    /// Deletes `item`, the current value of `key`, for time to live. It does not wait if it is blocked.
+    pub(crate) fn try_expire_item(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        key: &Key,
+        item: &Item,
+    ) -> Result<(), BlockReason> {
+        self.admit_operation(context, group, false, true)?;
+        self.create_writer(group).try_expire_item(context, key, item)
+    }
+
     fn try_operation(
         &mut self,
         context: &mut LeaderContext<'_>,
@@ -132,18 +172,8 @@ impl Scheduler {
         if context.now >= operation.deadline {
             return Err(BlockReason::Refusal(GroupError::Expired));
         }
-        if context.map.drop_version < group.state.get_drop_version() || context.map.version < group.feeds.get_version()
-        {
-            return Err(BlockReason::Refusal(GroupError::NotReady));
-        }
-        if context.store.is_batch_full() && !operation.request.is_item_read() {
-            return Err(BlockReason::FullBatch);
-        }
-        if self.pause.get_timeout().is_some() && operation.request.is_client_write() {
-            return Err(BlockReason::Pause);
-        }
-        group.follow_backup_table(context);
-        group.feeds.raise_version(context.store, context.map.feeds.version);
+        let request = &operation.request;
+        self.admit_operation(context, group, request.is_item_read(), request.is_client_write())?;
         // Discards the dependencies of earlier requests.
         context.store.take_read_dependency();
         match &mut operation.request {

@@ -7,7 +7,7 @@ use crate::group::{AppliedChange, Group};
 use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use crate::shape::Access;
-use coppicedb_model::{Change, KeyPosition};
+use coppicedb_model::{Change, Item, Key, KeyPosition, WriteKind};
 use coppicedb_protocol::{CallIdentity, CallRecords, GroupResponse, ItemWrite, LeaderContext, WriteReceipt};
 
 /// Executes one try of a plain write.
@@ -26,6 +26,31 @@ impl<'a> Writer<'a> {
         retried_writes: &'a mut RetriedWrites,
     ) -> Self {
         Self { group, queues, budget, retried_writes }
+    }
+
+    /// The only deletion by time to live. It has no call that could be retried, and it adds no heat to its leaf.
+    pub(super) fn try_expire_item(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        key: &Key,
+        item: &Item,
+    ) -> Result<(), BlockReason> {
+        self.group.check_ownership(context, [key], Purpose::Access)?;
+        if self.group.migrations.is_throttled(key, context.now) {
+            return Err(BlockReason::Throttle);
+        }
+        if self.group.intents.locks.is_locked(key) || self.queues.is_read_locked(key) {
+            return Err(BlockReason::Items([key.clone()].into()));
+        }
+        let timestamp = self.group.state.issue_timestamp(context);
+        self.group.changes.record_change(key, timestamp);
+        self.group.apply_change(context, key, Some(item), &Change::Delete);
+        let (kind, change) = (&WriteKind::Delete, &Change::Delete);
+        let applied =
+            AppliedChange { key, kind, old_item: Some(item), change, timestamp: Some(timestamp), attempt: None };
+        self.group.log_change(context, applied);
+        context.counters.expired_item_count += 1;
+        Ok(())
     }
 
     pub(super) fn try_write(

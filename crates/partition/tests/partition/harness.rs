@@ -27,6 +27,7 @@ pub struct Cluster {
     pub map: ClusterMap,
     pub now: MonotonicTime,
     pub queueing_delay: Duration,
+    pub budget: coppicedb_budget::Budget,
     pub counters: PartitionCounters,
     /// The most bytes that one call of a leader has written.
     pub largest_entry_bytes: usize,
@@ -111,6 +112,7 @@ impl Cluster {
             groups: map.groups.keys().map(|id| (*id, Default::default())).collect(),
             map,
             now: MonotonicTime(0),
+            budget: Default::default(),
             counters: PartitionCounters::default(),
             queueing_delay: Duration::ZERO,
             largest_entry_bytes: 0,
@@ -150,6 +152,7 @@ impl Cluster {
             counters: &mut self.counters,
             is_storage_saturated: false,
             queueing_delay: self.queueing_delay,
+            budget: &self.budget,
             outputs: &mut outputs,
         };
         let leader = leader.get_or_insert_with(|| {

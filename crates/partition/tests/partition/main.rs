@@ -4,6 +4,7 @@ mod archive;
 mod entry_sizes;
 mod escrow_reads;
 mod evaluation_limits;
+mod expiry;
 mod feeds;
 mod harness;
 mod intent_ages;

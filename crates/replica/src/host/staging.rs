@@ -13,6 +13,7 @@ use coppicedb_storage::CheckpointId;
 use super::ReplicaHost;
 use crate::context::{Address, NO_RECORD};
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
+use crate::leadership::snapshot_pacer::charge_chunk;
 use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
 use crate::records::{PARTIAL_COPIES_RECORD_KEY, PartialCopy, Record, ReplicaState};
 use crate::replica::Replica;
@@ -137,7 +138,9 @@ impl ReplicaHost {
         let Some(staged) = self.staged_snapshots.get_mut(&group_id) else { return };
         staged.idle_ticks = 0;
         staged.is_repair = is_repair;
-        let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum::<usize>() + count_value_bytes(&changes);
+        let entry_bytes: usize = entries.iter().map(StoreEntry::get_size_bytes).sum();
+        let size_bytes = entry_bytes + count_value_bytes(&changes);
+        let pause = charge_chunk(&self.context.config.budget, entry_bytes, is_repair, self.context.now);
         if sequence == staged.chunk_count
             && !staged.is_complete
             && !is_disk_full
@@ -162,7 +165,11 @@ impl ReplicaHost {
         }
         let pause_ticks = self.compute_pause_ticks(is_repair);
         let restart_index = previous_index.filter(|_| self.context.storage.is_checkpoint_running()).or(last_index);
-        self.send_outcome(address, transfer_id, SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index });
+        self.send_outcome(
+            address,
+            transfer_id,
+            SnapshotOutcome::Received { chunk_count, pause_ticks, pause, restart_index },
+        );
     }
 
     /// Deletes the store that the snapshot at `state` replaces, if its sender leads the replica and cannot update it from

@@ -11,7 +11,7 @@ mod membership;
 mod overlay;
 mod pacing;
 mod snapshot;
-mod snapshot_pacer;
+pub(crate) mod snapshot_pacer;
 mod spilled_entries;
 mod store_copy;
 mod transfer;

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use coppicedb_protocol::{LogIndex, MonotonicTime};
 
-use super::snapshot_pacer::SnapshotPacer;
+use super::snapshot_pacer::{SnapshotPacer, charge_chunk};
 use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, reset_progress};
 use crate::context::{Context, LargeSnapshot, NO_RECORD};
@@ -68,13 +68,13 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>, disk_bytes: u64) -> Self {
+    fn new(core: &Core, context: &mut Context, staged_progress: Option<CopyProgress>) -> Self {
         let resumed_copy = staged_progress.as_ref().and_then(|progress| StoreCopy::resume_copy(core, progress));
         Self {
             transfer_id: context.rng.u64(..),
             resumed_progress: staged_progress.filter(|_| resumed_copy.is_some()),
             copy: resumed_copy.unwrap_or_else(|| StoreCopy::new(core)),
-            pacer: SnapshotPacer::new(context.config.snapshot_chunk_bytes.max(1), disk_bytes, context.now),
+            pacer: SnapshotPacer::default(),
             next_sequence: 0,
             is_exhausted: false,
             unacknowledged: VecDeque::new(),
@@ -86,8 +86,7 @@ impl Stream {
 
     fn read_chunk(&mut self, core: &Core, context: &mut Context, is_repair: bool) -> Option<SnapshotChunk> {
         let max_bytes = context.config.snapshot_chunk_bytes.max(1);
-        // The first chunk is full, so that a small store needs no other.
-        let max_entry_bytes = if self.next_sequence == 0 { max_bytes } else { self.pacer.get_chunk_bytes(context.now) };
+        let max_entry_bytes = self.pacer.get_chunk_bytes(max_bytes, context.now);
         let may_advance = self.next_sequence == 0
             || (self.pause_ticks == 0
                 && (is_repair || context.large_snapshots.iter().all(|other| !other.is_repair || other.is_paused))
@@ -98,7 +97,8 @@ impl Stream {
         self.is_exhausted = is_last;
         let transfer_id = self.transfer_id;
         let sequence = self.next_sequence;
-        self.pacer.observe_chunk(sequence, entries.iter().map(StoreEntry::get_size_bytes).sum(), context.now);
+        let size_bytes = entries.iter().map(StoreEntry::get_size_bytes).sum();
+        self.pacer.add_pause(charge_chunk(&context.config.budget, size_bytes, is_repair, context.now), context.now);
         let state = core.get_applied_state();
         let resumed_progress = self.resumed_progress.take();
         let progress = self.copy.get_progress(core);
@@ -155,7 +155,7 @@ impl SnapshotSender {
         is_target_full: bool,
     ) {
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
-        let mut stream = Box::new(Stream::new(core, context, staged_progress, disk_bytes));
+        let mut stream = Box::new(Stream::new(core, context, staged_progress));
         stream.pacer.is_urgent = self.is_urgent;
         self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
         let competitors = context
@@ -320,10 +320,10 @@ impl Leadership {
             return;
         }
         match outcome {
-            SnapshotOutcome::Received { chunk_count, pause_ticks, restart_index } => {
+            SnapshotOutcome::Received { chunk_count, pause_ticks, pause, restart_index } => {
                 stream.pause_ticks = pause_ticks;
                 stream.silent_ticks = 0;
-                stream.pacer.observe_acknowledgment(chunk_count, context.now);
+                stream.pacer.add_pause(pause, context.now);
                 // The last chunk stays unacknowledged, so its retransmission asks for the outcome of the installation.
                 let is_received = |chunk: &mut SnapshotChunk| chunk.sequence < chunk_count && !chunk.is_last;
                 while let Some(chunk) = stream.unacknowledged.pop_front_if(is_received) {

@@ -1,6 +1,7 @@
 //! Members that lag or whose disks are full: what the leader reports, admits and hands off. All times are virtual.
 
 use bytes::Bytes;
+use coppicedb_budget::{Budget, JobKind, Observation, Step};
 use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_protocol::{ClusterMap, Column, Degradation, Effect, GroupId, GroupStore, NodeId, NodeRecord};
 use coppicedb_replica::ReplicaConfig;
@@ -69,7 +70,14 @@ fn test_snapshot_continues_under_a_leader_that_lacks_the_commit_index() {
 #[test]
 fn test_snapshot_does_not_pause_while_the_quorum_needs_its_receiver() {
     let measure_copy = |is_needed: bool| {
-        let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
+        // The foreground stays active, and another job stays in debt, until that time.
+        let (budget, end_time) = (Budget::default(), 3_600 * SECOND);
+        let mut observation = Observation::default();
+        observation.request_count = 100;
+        budget.record_observation(observation, end_time);
+        let _ = budget.charge_step(Step::from_bytes(JobKind::Scan, 1 << 20), SECOND, end_time);
+        let config = ReplicaConfig { log_memory_bytes: 256 << 10, budget, ..Default::default() };
+        let mut cluster = Cluster::with_group(3, config);
         cluster.kill_process(2);
         for index in 0..100u8 {
             let value = Bytes::from(vec![index; 32 << 10]);

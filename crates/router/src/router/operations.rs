@@ -6,10 +6,10 @@ use crate::calls::{Completion, Owner};
 use crate::coordinator::Coordinator;
 use crate::operation::{Operation, Step, Transition, convert_error};
 use crate::resolution::Resolution;
-use crate::{RouterContext, RouterMessage};
+use crate::{CallToken, RouterContext, RouterMessage, TryId};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, AttemptId, ClientError, ClientResponse, GroupError, GroupRequest, GroupResponse, Keys,
-    TransactionResult,
+    MonotonicTime, TransactionResult,
 };
 use smallvec::SmallVec;
 
@@ -175,6 +175,22 @@ impl Router {
             }
         }
         self.pending_flushes.drain(..).for_each(|node_id| context.transport.flush_messages(node_id));
+    }
+
+    /// Returns who waits for the reply to `try_id`, and until when. A transaction is not reported.
+    pub fn find_call_token(&self, try_id: TryId) -> Option<(CallToken, MonotonicTime)> {
+        let (owner, deadline) = self.calls.find_owner(try_id)?;
+        let token = match owner {
+            Owner::Client { token } => CallToken::Request(token),
+            Owner::Operation { index, phase } => {
+                let is_running_scan =
+                    |slot: &&Slot| slot.phase == phase && matches!(slot.operation, Operation::Scan(_));
+                CallToken::Request(self.slots.get(index).filter(is_running_scan)?.token)
+            }
+            Owner::External { token } => CallToken::Call(token),
+            Owner::Detached => return None,
+        };
+        Some((token, deadline))
     }
 
     fn is_withdrawn(&self, owner: Owner) -> bool {

@@ -2,6 +2,8 @@
 
 mod bank;
 mod contention;
+#[cfg(test)]
+mod expiry_tests;
 mod overwrites;
 mod queues;
 mod receipts;

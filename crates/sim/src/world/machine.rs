@@ -20,6 +20,8 @@ use crate::topology::DomainKind;
 
 pub(crate) type MachineIndex = usize;
 
+/// What the wall clock of every machine shows to time to live.
+pub(crate) const UNIX_SECONDS: u64 = 1_800_000_000;
 const ADDRESS_PREFIX: &str = "machine:";
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
@@ -177,6 +179,7 @@ impl World {
             replica: self.profile.replica.clone(),
             router: self.profile.router.clone(),
             batching: self.profile.batching,
+            read_unix_seconds: || UNIX_SECONDS,
             ..NodeConfig::new(build_address(index))
         }
     }

@@ -21,6 +21,8 @@ use futures::channel::oneshot;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::configurations::ConfigurationMonitor;
+#[cfg(test)]
+pub(crate) use self::machine::UNIX_SECONDS;
 pub(crate) use self::machine::{Machine, MachineIndex, Termination};
 use self::network::{Frame, Network};
 pub(crate) use self::process::Input;

@@ -134,10 +134,13 @@ impl Storage {
 
     /// Returns whether bulk writes should wait, so that they do not cause the backlog at which client writes are shed.
     pub fn is_near_backlog(&self) -> bool {
+        self.is_near_write_backlog() || self.should_yield(ScanPriority::Snapshot)
+    }
+
+    /// Like [`Self::is_near_backlog`], whatever the reads wait for.
+    pub fn is_near_write_backlog(&self) -> bool {
         let is_buffer_filling = self.layers.active.get_size_bytes() as u64 > self.config.write_buffer_bytes / 4 * 3;
-        (self.checkpointer.is_running() && is_buffer_filling)
-            || self.engine_status.is_near_backlog
-            || self.should_yield(ScanPriority::Snapshot)
+        (self.checkpointer.is_running() && is_buffer_filling) || self.engine_status.is_near_backlog
     }
 
     pub(super) fn are_reads_queueing(&self) -> bool {

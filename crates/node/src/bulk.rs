@@ -1,0 +1,189 @@
+//! Puts bulk requests under the budget of each process that works for them, and tells that budget about the foreground.
+//!
+//! A bulk request runs at once. Its leader and its gateway then charge their budgets, and the gateway holds the response for
+//! the longer pause, which delays the client's next request.
+//!
+//! Invariant: what waits for the budget has finished, so it holds no intent, no lock and no credit of flow control.
+
+use crate::calls::CallOrigin;
+use crate::node::Node;
+use coppicedb_budget::{Budget, Job, JobKind, Observation, Step};
+use coppicedb_model::{POSITION_BYTES, TableId};
+use coppicedb_protocol::{
+    ArchiveRequest, ArchiveResponse, ClientResult, ClusterMap, GroupRequest, GroupResponse, GroupResult, MonotonicTime,
+    ScanRequest, get_encoded_bytes,
+};
+use coppicedb_router::{CallToken, TryId};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// A response is held for at most this long.
+const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// The size of the later pages of a Scan beside the foreground. A gateway encodes a page in one step.
+const SMALL_PAGE_BYTES: u32 = 192 << 10;
+/// The timers of an idle thread are late by up to this much.
+const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// What a leader has charged for a bulk request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BulkCharge {
+    step: Step,
+    pause: Duration,
+}
+
+/// Returns whether `scan` stays within one hash key, as a Query does.
+fn is_query(scan: &ScanRequest) -> bool {
+    let position = scan.range.start.get(..POSITION_BYTES);
+    position.is_some() && position == scan.range.end.get(..POSITION_BYTES)
+}
+
+/// Returns the work that `request` itself carries, if it is a bulk request.
+pub(crate) fn classify_request(request: &GroupRequest) -> Option<Step> {
+    let create_job = |kind, key: &[u8]| Job { kind, id: TableId::from_key(key).0.into() };
+    let create_load = |key: &[u8], item_count: usize| Step {
+        job: create_job(JobKind::Load, key),
+        size_bytes: get_encoded_bytes(request) as u64,
+        item_count: item_count as u64,
+    };
+    match request {
+        GroupRequest::Scan(scan) if !is_query(scan) => {
+            Some(Step::from_bytes(create_job(JobKind::Scan, &scan.range.start), 0))
+        }
+        GroupRequest::Write { write, call } if call.is_in_batch => Some(create_load(&write.key, 1)),
+        GroupRequest::Archive(request) => match &**request {
+            // The items of a load need no messages and no retry records of their own.
+            ArchiveRequest::Load(items) => Some(create_load(&items.first()?.0, items.len() / 4)),
+            ArchiveRequest::ReadPage { .. } | ArchiveRequest::ReadTokens { .. } | ArchiveRequest::ReadLog { .. } => {
+                Some(Step::from_bytes(JobKind::Backup, 0))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Returns the bytes and the items that were read for `response`.
+fn measure_response(response: &GroupResponse) -> (usize, usize) {
+    match response {
+        GroupResponse::Page { items, .. } => (response.count_item_bytes(), items.len()),
+        GroupResponse::Archive(response) => match &**response {
+            ArchiveResponse::Page(page) => (get_encoded_bytes(page), page.items.len()),
+            ArchiveResponse::Log { records, .. } => (records.len(), 0),
+            ArchiveResponse::Tokens { tokens, .. } => (get_encoded_bytes(tokens), tokens.len()),
+            _ => (0, 0),
+        },
+        _ => (0, 0),
+    }
+}
+
+/// A shard's use of its process's budget.
+pub(crate) struct ShardBudget {
+    pub budget: Budget,
+    pub observation: Observation,
+    next_report_at: MonotonicTime,
+}
+
+impl ShardBudget {
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, observation: Observation::default(), next_report_at: MonotonicTime::default() }
+    }
+
+    /// Counts a request that the shard sends or executes, if a client waits for it and it is no bulk request.
+    pub fn observe_request(&mut self, map: &ClusterMap, request: &GroupRequest) {
+        if self.observation.has_enough_requests() {
+            return;
+        }
+        let key = match request {
+            GroupRequest::Scan(scan) => Some(&scan.range.start).filter(|_| is_query(scan)),
+            GroupRequest::Write { call, .. } if call.is_in_batch => None,
+            _ => request.iterate_item_keys().next(),
+        };
+        let table = key.and_then(|key| map.tables.get(&TableId::from_key(key)));
+        self.observation.request_count += u32::from(table.is_some_and(|table| !table.get_kind().is_backup_state()));
+    }
+
+    /// Makes a page of a client's Scan small while the budget applies. The first page keeps its size, since an application
+    /// can rely on one page for a small table.
+    pub fn limit_page(&self, scan: &mut ScanRequest, now: MonotonicTime) {
+        if scan.range.start.len() > POSITION_BYTES && self.budget.get_statistics(now.into()).share.is_some() {
+            scan.max_size_bytes = scan.max_size_bytes.min(SMALL_PAGE_BYTES);
+        }
+    }
+
+    /// Charges the leader for the request of `step`, which has `result`.
+    pub fn charge_request(&self, mut step: Step, result: &GroupResult, now: MonotonicTime) -> Option<Box<BulkCharge>> {
+        let (size_bytes, item_count) = measure_response(result.as_ref().ok()?);
+        step.size_bytes += size_bytes as u64;
+        step.item_count += item_count as u64;
+        Some(Box::new(BulkCharge { step, pause: self.budget.charge_step(step, MAX_PAUSE, now.into()) }))
+    }
+}
+
+/// The responses of bulk requests that wait for a budget.
+#[derive(Default)]
+pub(crate) struct HeldResponses {
+    /// For the requests that have no response yet, by token.
+    release_times: FxHashMap<u64, MonotonicTime>,
+    responses: BTreeMap<(MonotonicTime, u64), ClientResult>,
+}
+
+impl HeldResponses {
+    pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
+        self.responses.first_key_value().map(|(&(time, _), _)| time)
+    }
+
+    /// Moves the responses that may leave at `now` to `output`, and keeps the rest of `responses`.
+    pub fn pass_responses(
+        &mut self,
+        responses: &mut Vec<(u64, ClientResult)>,
+        output: &mut Vec<(u64, ClientResult)>,
+        now: MonotonicTime,
+    ) {
+        if self.release_times.is_empty() {
+            output.append(responses);
+        }
+        for (token, result) in responses.drain(..) {
+            match self.release_times.remove(&token) {
+                Some(time) => drop(self.responses.insert((time, token), result)),
+                None => output.push((token, result)),
+            }
+        }
+        while let Some(entry) = self.responses.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((_, token), result) = entry.remove_entry();
+            output.push((token, result));
+        }
+    }
+}
+
+impl Node {
+    /// Takes the delays of this turn, and reports to the budget when that is due.
+    pub(crate) fn observe_foreground(&mut self, timer_lateness: Duration) {
+        let ShardBudget { budget, observation, next_report_at } = &mut self.peers.budget;
+        if !timer_lateness.is_zero() {
+            observation.record_delay(timer_lateness.saturating_sub(TIMER_RESOLUTION));
+        }
+        self.peers.network.drain_frame_delays().for_each(|delay| observation.record_delay(delay));
+        if self.now >= *next_report_at {
+            *next_report_at = self.now + Observation::INTERVAL;
+            observation.is_storage_behind = self.host.get_storage().is_near_write_backlog();
+            budget.record_observation(std::mem::take(observation), self.now.into());
+        }
+    }
+
+    /// Charges the gateway for the reply to `try_id`, and delays the response that the reply belongs to.
+    pub(crate) fn handle_bulk_charge(&mut self, try_id: TryId, BulkCharge { step, pause }: BulkCharge) {
+        let (token, deadline) = match self.router.find_call_token(try_id) {
+            Some((CallToken::Request(token), deadline)) => (token, deadline),
+            Some((CallToken::Call(call_token), deadline)) => match self.call_origins[call_token as usize] {
+                CallOrigin::Job { token } => (token, deadline),
+                _ => return,
+            },
+            None => return,
+        };
+        let own_pause = self.peers.budget.budget.charge_step(step, MAX_PAUSE, self.now.into());
+        let release_time = self.held_responses.release_times.entry(token).or_default();
+        *release_time = (self.now + pause.max(own_pause).min(MAX_PAUSE)).min(deadline).max(*release_time);
+    }
+}

@@ -1,0 +1,114 @@
+//! Bulk requests beside clients' other requests.
+
+use crate::harness::*;
+use coppicedb_budget::JobKind;
+use coppicedb_model::{Direction, Item, KeyRange, WriteKind, get_hash_prefix};
+use coppicedb_protocol::*;
+use std::time::Duration;
+
+const ITEM_COUNT: u32 = 20;
+const CLIENT_COUNT: usize = 8;
+
+fn create_large_write(cluster: &mut Cluster, table: &Table, id: u32, is_in_batch: bool) -> ClientRequest {
+    let mut write = table.create_write(id, 0);
+    let attributes = format!(r#"{{"id":{{"N":"{id}"}},"data":{{"S":"{}"}}}}"#, "x".repeat(50_000));
+    write.action.kind = WriteKind::Put(Item::from_json(&attributes).unwrap());
+    ClientRequest::Write(write, CallIdentity { is_in_batch, ..CallIdentity::new(cluster.allocate_id().into(), 1) })
+}
+
+fn create_page_request(range: KeyRange) -> ScanRequest {
+    ScanRequest { range, direction: Direction::Forward, max_item_count: u32::MAX, max_size_bytes: 200_000 }
+}
+
+/// Returns a cluster with a table of one leaf, its leader, and the two other nodes.
+fn create_cluster() -> (Cluster, Table, [usize; 3]) {
+    let mut cluster = Cluster::bootstrap_cluster(3, 842, |_, config| {
+        config.settings.split_limits = SplitLimits { size_bytes: 1 << 40, write_rate: u32::MAX, read_rate: u32::MAX };
+    });
+    let table = Table::create_table(&mut cluster);
+    for id in 0..ITEM_COUNT {
+        let request = create_large_write(&mut cluster, &table, id, false);
+        cluster.execute_request(0, request).unwrap();
+    }
+    cluster.advance_time(Duration::from_secs(3));
+    let leader = cluster.find_leader(table.0.root_group_id);
+    (cluster, table, [0, 1, 2].map(|offset| (leader + offset) % 3))
+}
+
+/// Returns how many requests [`CLIENT_COUNT`] clients of `gateway` finish in 200 ms. `reader` gets one read in every
+/// 2 ms, from 50 ms earlier on, and each must be answered in that time.
+fn count_requests(
+    cluster: &mut Cluster,
+    table: &Table,
+    gateway: usize,
+    reader: Option<usize>,
+    create_request: impl Fn(&mut Cluster) -> ClientRequest,
+) -> usize {
+    let mut tokens = Vec::new();
+    let mut finished_count = 0;
+    for elapsed_ms in (0..250).step_by(2) {
+        while elapsed_ms >= 50 && tokens.len() < CLIENT_COUNT {
+            let request = create_request(cluster);
+            tokens.push(cluster.submit_request(gateway, request));
+        }
+        let read = ClientRequest::Read([table.build_key(ITEM_COUNT)].into(), 1);
+        let read_token = reader.map(|reader| cluster.submit_request(reader, read));
+        cluster.advance_time(Duration::from_millis(2));
+        assert!(read_token.is_none_or(|token| cluster.take_response(token).is_some_and(|result| result.is_ok())));
+        tokens.retain(|&token| cluster.take_response(token).map(Result::unwrap).is_none());
+        finished_count += if elapsed_ms >= 50 { CLIENT_COUNT - tokens.len() } else { 0 };
+    }
+    tokens.into_iter().for_each(|token| drop(cluster.wait_for_response(token).unwrap()));
+    cluster.advance_time(Duration::from_secs(2));
+    finished_count
+}
+
+#[test]
+fn test_scans_and_batches_are_paced_beside_the_foreground_of_their_gateway_or_their_leader() {
+    let (mut cluster, table, [leader, gateway, _]) = create_cluster();
+    let create_scan = |_: &mut Cluster| ClientRequest::Scan(create_page_request(table.0.id.get_range()), 1);
+    let create_batch_write = |cluster: &mut Cluster| create_large_write(cluster, &table, 0, true);
+    for create_request in [&create_scan as &dyn Fn(&mut Cluster) -> _, &create_batch_write] {
+        let [free_count, paced_counts @ ..] = [None, Some(leader), Some(gateway)]
+            .map(|reader| count_requests(&mut cluster, &table, gateway, reader, create_request));
+        let is_paced = |count: &usize| (free_count / 10..free_count / 2).contains(count);
+        assert!(paced_counts.iter().all(is_paced), "free_count={free_count}, paced_counts={paced_counts:?}");
+    }
+    for index in [leader, gateway] {
+        let pauses = cluster.get_node(index).get_metrics().budget.pauses;
+        assert!([JobKind::Scan, JobKind::Load].iter().all(|&kind| !pauses[kind as usize].is_zero()), "index={index}");
+    }
+}
+
+#[test]
+fn test_queries_and_single_writes_are_never_charged() {
+    let (mut cluster, table, [leader, gateway, _]) = create_cluster();
+    let range = KeyRange::from_prefix(get_hash_prefix(&table.build_key(0)));
+    let create_query = |_: &mut Cluster| ClientRequest::Query(create_page_request(range.clone()), 1);
+    count_requests(&mut cluster, &table, gateway, Some(leader), create_query);
+    count_requests(&mut cluster, &table, gateway, Some(leader), |cluster| {
+        create_large_write(cluster, &table, 0, false)
+    });
+    for (index, node) in cluster.iterate_nodes() {
+        let costs = node.get_metrics().budget.costs;
+        assert!([JobKind::Scan, JobKind::Load].iter().all(|&kind| costs[kind as usize].is_zero()), "index={index}");
+    }
+}
+
+#[test]
+fn test_only_the_later_pages_of_a_scan_are_small_and_only_beside_the_foreground() {
+    let (mut cluster, table, [_, gateway, _]) = create_cluster();
+    let whole_range = table.0.id.get_range();
+    let first_key = (0..ITEM_COUNT).map(|id| table.build_key(id)).min().unwrap();
+    let later_range = KeyRange { start: first_key, ..whole_range.clone() };
+    for (read_count, range, expected_count) in [(0, &later_range, 20), (20, &whole_range, 20), (20, &later_range, 4)] {
+        for _ in 0..read_count {
+            table.read_items(&mut cluster, gateway, 0..1);
+            cluster.advance_time(Duration::from_millis(5));
+        }
+        let scan = ScanRequest { max_size_bytes: 1 << 20, ..create_page_request(range.clone()) };
+        let result = cluster.execute_request(gateway, ClientRequest::Scan(scan, 1));
+        let Ok(ClientResponse::Page(page)) = result else { panic!("result={result:?}") };
+        assert_eq!((page.items.len(), page.is_limit_reached), (expected_count, expected_count < 20));
+    }
+}

@@ -1,0 +1,1 @@
+# One budget for the background work of a process
