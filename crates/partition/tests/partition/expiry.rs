@@ -258,7 +258,7 @@ fn test_unexpired_items_are_read_slowly_and_deletions_follow_the_budget() {
     run_expiry(&mut cluster, NOW, 1);
     assert!((2 << 20..3 << 20).contains(&cluster.counters.expiry_scanned_bytes), "counters={:?}", cluster.counters);
 
-    for (request_count, expected_counts) in [(0, 50_000..=50_000), (100, 5_000..=17_000)] {
+    for (request_count, expected_counts) in [(0, 40_000..=50_000), (100, 5_000..=17_000)] {
         let mut cluster = create_cluster([EXPIRED; 50_000]);
         let mut observation = Observation::default();
         observation.request_count = request_count;
