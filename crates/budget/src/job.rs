@@ -69,7 +69,9 @@ impl JobKind {
     fn get_unit_costs(self) -> (u64, u64) {
         match self {
             Self::Scan | Self::Backup => (1_500, 200),
-            Self::Load | Self::Backfill => (8_000, 15_000),
+            Self::Load => (8_000, 15_000),
+            // It includes the delivery and the writes of the entries, which are not charged where they happen.
+            Self::Backfill => (20_000, 0),
             Self::Expiry => (1_500, 15_000),
             Self::Migration | Self::Copy => (10_000, 0),
             Self::Checkpoint | Self::Merge => (3_000, 0),

@@ -10,8 +10,8 @@ use crate::node::Node;
 use coppicedb_budget::{Budget, Job, JobKind, Observation, Step};
 use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ClientResult, ClusterMap, GroupRequest, GroupResponse, GroupResult, MonotonicTime,
-    ScanRequest, get_encoded_bytes,
+    ArchiveRequest, ArchiveResponse, ClientResult, ClusterMap, FeedRequest, FeedResponse, GroupRequest, GroupResponse,
+    GroupResult, MonotonicTime, ScanRequest, get_encoded_bytes,
 };
 use coppicedb_router::{CallToken, TryId};
 use rustc_hash::FxHashMap;
@@ -52,6 +52,12 @@ pub(crate) fn classify_request(request: &GroupRequest) -> Option<Step> {
             Some(Step::from_bytes(create_job(JobKind::Scan, &scan.range.start), 0))
         }
         GroupRequest::Write { write, call } if call.is_in_batch => Some(create_load(&write.key, 1)),
+        GroupRequest::Feed(request) => match &**request {
+            FeedRequest::Backfill { range, .. } => {
+                Some(Step::from_bytes(create_job(JobKind::Backfill, &range.start), 0))
+            }
+            _ => None,
+        },
         GroupRequest::Archive(request) => match &**request {
             // The items of a load need no messages and no retry records of their own.
             ArchiveRequest::Load(items) => Some(create_load(&items.first()?.0, items.len() / 4)),
@@ -68,6 +74,10 @@ pub(crate) fn classify_request(request: &GroupRequest) -> Option<Step> {
 fn measure_response(response: &GroupResponse) -> (usize, usize) {
     match response {
         GroupResponse::Page { items, .. } => (response.count_item_bytes(), items.len()),
+        GroupResponse::Feed(response) => match **response {
+            FeedResponse::Backfilled { size_bytes, .. } => (size_bytes as usize, 0),
+            _ => (0, 0),
+        },
         GroupResponse::Archive(response) => match &**response {
             ArchiveResponse::Page(page) => (get_encoded_bytes(page), page.items.len()),
             ArchiveResponse::Log { records, .. } => (records.len(), 0),
@@ -107,7 +117,8 @@ impl ShardBudget {
     /// Makes a page of a client's Scan small while the budget applies. The first page keeps its size, since an application
     /// can rely on one page for a small table.
     pub fn limit_page(&self, scan: &mut ScanRequest, now: MonotonicTime) {
-        if scan.range.start.len() > POSITION_BYTES && self.budget.get_statistics(now.into()).share.is_some() {
+        let is_later_page = scan.range.start.len() > POSITION_BYTES && !is_query(scan);
+        if is_later_page && self.budget.get_statistics(now.into()).share.is_some() {
             scan.max_size_bytes = scan.max_size_bytes.min(SMALL_PAGE_BYTES);
         }
     }

@@ -3,12 +3,16 @@
 //! Each read or write of a background thread is timed, and leaves the disk to clients for as long again. The budget
 //! thus needs no figure about the disk: a slow or contended one makes each step longer, and so the pauses too.
 //!
+//! The [`Budget`] of the process follows the delay of turns, and does not see the disk. The stores charge it too.
+//!
 //! Invariant: every pause has a limit that its caller sets, so the budget stops no work altogether.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use coppicedb_budget::{Budget, JobKind, Step};
 use parking_lot::Mutex;
 
 /// Background work keeps the disk busy for this share of the time.
@@ -30,6 +34,8 @@ struct State {
 pub struct DiskBudget {
     store_count: AtomicU64,
     state: Mutex<State>,
+    /// With the origin of its clock.
+    process_budget: OnceLock<(Budget, Instant)>,
 }
 
 impl Default for DiskBudget {
@@ -45,7 +51,18 @@ impl DiskBudget {
         assert!(store_count > 0, "a budget needs store_count of at least 1");
         let now = Instant::now();
         let state = Mutex::new(State { repaid_at: now, clients_active_until: now });
-        Self { store_count: AtomicU64::new(store_count as u64), state }
+        Self { store_count: AtomicU64::new(store_count as u64), state, process_budget: OnceLock::new() }
+    }
+
+    /// Makes the stores charge `budget` from now on, whose clock was zero at `origin`. Only the first call has an effect.
+    pub fn set_process_budget(&self, budget: Budget, origin: Instant) {
+        self.process_budget.get_or_init(|| (budget, origin));
+    }
+
+    /// See [`Budget::charge_step`].
+    pub(crate) fn charge_process(&self, kind: JobKind, size_bytes: u64, max_pause: Duration) -> Duration {
+        let Some((budget, origin)) = self.process_budget.get() else { return Duration::ZERO };
+        budget.charge_step(Step::from_bytes(kind, size_bytes), max_pause, origin.elapsed())
     }
 
     pub(crate) fn get_store_count(&self) -> u64 {

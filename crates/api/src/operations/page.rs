@@ -23,7 +23,7 @@ use serde::Deserialize;
 use std::{cell::Cell, ops::RangeInclusive};
 use tokio::time::Instant;
 
-const MAX_PAGE_BYTES: u32 = 1 << 20;
+pub(super) const MAX_PAGE_BYTES: u32 = 1 << 20;
 /// The memory of an item in a page beyond its size: its handle, its encoding and its allocation.
 const ITEM_OVERHEAD_BYTES: usize = 64;
 /// Hardly a smaller size allows enough distinct keys to fill a page.

@@ -116,7 +116,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     // peers are refused at once and try another node.
     let api_socket = bind_socket("--listen", options.listen)?;
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
-    let node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
+    let budget = Budget::new(thread_count);
+    let mut node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
+    node_config.budget = Some(budget.clone());
     reserve_cpus(active_count, thread_count, &addresses.advertise);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
     let disk_budget = Arc::new(DiskBudget::new(shard_count));
@@ -131,6 +133,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     shared.api_certificate = certificate;
     shared.slow_request_filter = Some(slow_requests::SlowRequestFilter::new(options.shared.slow_request_threshold));
     let shared = Arc::new(shared);
+    disk_budget.set_process_budget(budget, shared.get_start_time());
     let (peer_acceptor, transports) =
         PeerAcceptor::new(&addresses.advertise, addresses.peer_listen.ip(), cluster_key.as_ref(), shard_count);
     let address_check = transports[0].create_address_check();
@@ -302,7 +305,6 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
         config.read_clock_error = wall_clock::read_clock_error;
     }
     config.memory_bytes = memory_bytes;
-    config.budget = Some(Budget::new(options.get_thread_count()));
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
     config.settings = options.shared.build_cluster_settings();
     config.router.is_gossip_frozen = options.shared.freeze_routes;

@@ -142,7 +142,7 @@ impl Worker {
     /// Waits until the disk budget and the rate permit another `size_bytes` of reads.
     fn pace_read(&mut self, size_bytes: u64) {
         self.reports.state.lock().scrubbed_bytes += size_bytes;
-        self.table_files.pacing.wait_after_deferrable_step(self.step_started_at);
+        self.table_files.pacing.wait_after_scrub_step(size_bytes, self.step_started_at);
         self.run_tasks(Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_second));
     }
 

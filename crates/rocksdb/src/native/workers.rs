@@ -117,7 +117,7 @@ impl SharedState {
     fn scrub_next_part(&self, scrubber: &mut Scrubber) -> Instant {
         let started_at = Instant::now();
         let Some(size_bytes) = scrubber.run_scrub_step() else { return started_at + SCRUB_PASS_INTERVAL };
-        self.directory.files.pacing.wait_after_deferrable_step(started_at);
+        self.directory.files.pacing.wait_after_scrub_step(size_bytes, started_at);
         let bytes_per_second = self.stores.get_totals().size_bytes as f64 / SCRUB_PERIOD.as_secs_f64();
         Instant::now() + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second.max(MIN_SCRUB_BYTES_PER_SECOND))
     }

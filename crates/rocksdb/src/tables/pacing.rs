@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
+use coppicedb_budget::JobKind;
 use coppicedb_storage::{BackgroundStatistics, WriteLoad};
 use parking_lot::Mutex;
 
@@ -116,10 +117,14 @@ impl State {
         Duration::from_secs_f64(size_bytes as f64 / self.compute_rate(kind))
     }
 
+    /// Returns whether no write waits for `kind`, however slow it is.
+    fn is_deferrable(&self, kind: WorkKind) -> bool {
+        self.compute_lag(kind) == 0.0 && (self.is_idle() || kind == WorkKind::Reclaim)
+    }
+
     /// Returns for how long the budget may pause `kind` after it has read or written `size_bytes`.
     fn compute_max_pause(&self, kind: WorkKind, size_bytes: u64) -> Duration {
-        let is_deferrable = self.compute_lag(kind) == 0.0 && (self.is_idle() || kind == WorkKind::Reclaim);
-        if is_deferrable { MAX_DEFERRABLE_PAUSE } else { self.compute_step_time(kind, size_bytes) / 2 }
+        if self.is_deferrable(kind) { MAX_DEFERRABLE_PAUSE } else { self.compute_step_time(kind, size_bytes) / 2 }
     }
 }
 
@@ -229,9 +234,14 @@ impl Pacing {
             WorkKind::Checkpoint => state.statistics.checkpoint_written_bytes += size_bytes,
             _ => state.statistics.compaction_written_bytes += size_bytes,
         }
+        // Work for which writes will wait keeps its rate, and the other jobs of the process get what it leaves.
+        let is_deferrable = kind != WorkKind::Checkpoint && state.is_deferrable(kind);
         drop(state);
+        let job_kind = if kind == WorkKind::Checkpoint { JobKind::Checkpoint } else { JobKind::Merge };
+        let max_process_pause = if is_deferrable { MAX_DEFERRABLE_PAUSE } else { due_at - Instant::now() };
+        let resume_at = Instant::now() + self.budget.charge_process(job_kind, size_bytes, max_process_pause);
         self.pause_for_budget(started_at, max_pause);
-        thread::sleep(due_at - Instant::now());
+        thread::sleep(due_at.max(resume_at) - Instant::now());
     }
 
     /// Sleeps after a compaction's read that began at `started_at`, until the budget permits the next one.
@@ -245,9 +255,11 @@ impl Pacing {
         self.pause_for_budget(started_at, max_pause);
     }
 
-    /// Like [`Self::wait_after_read`], for a step of work for which nothing waits.
-    pub fn wait_after_deferrable_step(&self, started_at: Instant) {
+    /// Like [`Self::wait_after_read`], for a step of the scrubber, for which nothing waits.
+    pub fn wait_after_scrub_step(&self, size_bytes: u64, started_at: Instant) {
+        let resume_at = Instant::now() + self.budget.charge_process(JobKind::Scrub, size_bytes, MAX_DEFERRABLE_PAUSE);
         self.pause_for_budget(started_at, MAX_DEFERRABLE_PAUSE);
+        thread::sleep(resume_at - Instant::now());
     }
 
     /// The budget does not slow deletions, since they must keep up with compaction.
