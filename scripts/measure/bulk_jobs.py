@@ -237,7 +237,11 @@ def measure_run(options: argparse.Namespace) -> Summary:
             results.append((job_name, job_start_time, result))
         summary = cluster.finish_bench(bench) if options.rate else {"timeline": [], "verified": None}
     jobs = [
-        {"job": name, **result, **describe_interval(summary, at, at + (result.get("job_seconds") or options.job_seconds))}
+        {
+            "job": name,
+            **result,
+            **describe_interval(summary, at, at + (result.get("job_seconds") or options.job_seconds)),
+        }
         for name, at, result in results
     ]
     p99_values = [round(second["p99_ms"] or 0) for second in summary["timeline"]]

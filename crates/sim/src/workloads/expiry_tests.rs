@@ -98,7 +98,7 @@ async fn run_expiry(simulation: Simulation) -> Result<()> {
 
 #[test]
 fn test_every_expired_item_is_deleted_and_no_renewed_one() {
-    for seed in 0..std::env::var("SEEDS").map_or(SEED_COUNT, |s| s.parse().unwrap()) {
+    for seed in 0..SEED_COUNT {
         let mut rng = Rng::with_seed(seed);
         let report = run_simulation(Profile::generate(&mut rng), rng, run_expiry);
         assert_eq!(report.failure, None, "seed={seed}");
