@@ -8,6 +8,7 @@ The search measures the closed-loop peak, bisects the rates below it with short 
 import argparse
 import json
 import os
+import sys
 import time
 from pathlib import Path
 
@@ -24,6 +25,9 @@ MIN_PEAK_SHARE = 0.2
 RATE_REDUCTION = 0.9
 START_DELAY_SECONDS = 3
 WARMUP_SECONDS = 3
+COMPACTION_TIMEOUT_SECONDS = 60
+IDLE_SECONDS = 2
+MAX_IDLE_CORES = 0.2
 
 
 def count_device_reads(directory: Path) -> int:
@@ -31,6 +35,16 @@ def count_device_reads(directory: Path) -> int:
     device = directory.stat().st_dev
     statistics = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     return int(statistics.read_text().split()[0]) if statistics.exists() else 0
+
+
+def wait_for_compaction(cluster: Cluster) -> None:
+    """Returns once the nodes are nearly idle, or at a timeout. The backlog of the fill is no part of the workload."""
+    deadline = time.monotonic() + COMPACTION_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        cpu_seconds = sum(node.read_cpu_seconds() for node in cluster.nodes)
+        time.sleep(IDLE_SECONDS)
+        if sum(node.read_cpu_seconds() for node in cluster.nodes) - cpu_seconds < MAX_IDLE_CORES * IDLE_SECONDS:
+            return
 
 
 def measure_rate(cluster: Cluster, rate_per_core: float | None, duration_seconds: int) -> Summary:
@@ -47,6 +61,8 @@ def measure_rate(cluster: Cluster, rate_per_core: float | None, duration_seconds
         sample_times.append(time.time())
         read_counts.append(count_device_reads(cluster.directory))
     step = cluster.finish_bench(bench)["steps"][0]
+    if any(name not in step["classes"] for names in CLASS_GROUPS.values() for name in names):
+        sys.exit(f"only classes={list(step['classes'])} were answered within duration_seconds={duration_seconds}")
     rates, _ = sampler.summarize_interval(*sample_times)
     request_rate, write_rate = max(1, step["requests_per_second"]), max(1, step["item_writes_per_second"])
     cpu_rate = sum(rate for name, rate in rates.items() if name.startswith("cpu:"))
@@ -122,6 +138,7 @@ def run_measurement() -> None:
         start_time = time.monotonic()
         cluster.run_bench(f"{build_workload(cluster)} --size={options.size_mib}MB --phases=create,fill")
         print(f"filled in {time.monotonic() - start_time:.0f} s")
+        wait_for_compaction(cluster)
         summary = search_rate(cluster)
         summary["verified"] = cluster.run_bench(f"{build_workload(cluster)} --phases=verify")["verified"]
         summary["peak_rss_mib"] = cluster.read_peak_rss_mib()
