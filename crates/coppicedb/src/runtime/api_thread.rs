@@ -9,7 +9,6 @@ use super::unauthenticated::{
     BufferTickets, MAX_CONNECTION_BYTES, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
     serve_until_eviction,
 };
-use super::wake_interval::register_request_thread;
 use crate::process::get_open_file_limit;
 use coppicedb_api::{DatedStream, Server, ServerConfig};
 use coppicedb_protocol::{NodeId, REQUEST_TIMEOUT};
@@ -81,7 +80,6 @@ impl ApiThread {
     /// others begin a graceful shutdown when the [`Acceptor`] stops.
     pub fn spawn_tasks(mut self, node_id: NodeId) -> JoinSet<()> {
         let is_last_thread = self.thread_index + 1 == self.shared.get_shard(self.shard_index).get_api_threads().len();
-        register_request_thread(&self.shared, self.shard_index);
         let backend = NodeBackend::new(self.shared, node_id, self.shard_index, self.thread_index);
         backend.get_thread_state().runtime.get_or_init(|| tokio::runtime::Handle::current().metrics());
         let server = Rc::new(Server::new(backend, self.config));

@@ -166,10 +166,7 @@ impl Backend for NodeBackend {
     }
 
     fn record_request(&self, record: &RequestRecord) {
-        let thread = self.get_thread_state();
-        thread.recent_request_count.fetch_add(1, Ordering::Relaxed);
-        thread.recent_request_us.fetch_add(record.duration.as_micros() as u64, Ordering::Relaxed);
-        thread.metrics.lock().expect("a panic ends the process").record_request(record);
+        self.get_thread_state().metrics.lock().expect("a panic ends the process").record_request(record);
         let filter = self.shared.slow_request_filter.as_ref();
         if let Some(request) = filter.and_then(|filter| filter.select_request(record, self.shared.get_start_time())) {
             self.send_input(CoreInput::SlowRequest(request));

@@ -41,7 +41,6 @@ mod tls_records;
 mod tls_upgrade;
 mod unauthenticated;
 mod waits;
-mod wake_interval;
 mod wall_clock;
 
 pub use keys::read_cluster_key;
@@ -183,7 +182,6 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         let (terminate, interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         should_exit_immediately.store(false, Ordering::SeqCst);
         tokio::spawn(peer_acceptor.accept_peers(listen_on_socket("--peer-listen", peer_socket)?)?);
-        tokio::spawn(wake_interval::adjust_wake_intervals(Arc::clone(&shared)));
         let acceptor = Acceptor::new(
             listen_on_socket("--listen", api_socket)?,
             Arc::clone(&shared),
@@ -324,8 +322,6 @@ fn create_runtime() -> io::Result<LocalRuntime> {
     };
     Builder::new_current_thread()
         .on_thread_start(prepare_thread)
-        .on_thread_park(wake_interval::sleep_until_interval_ends)
-        .on_thread_unpark(wake_interval::record_wake_up)
         .max_io_events_per_tick(api_thread::MAX_POLL_EVENT_COUNT)
         .enable_all()
         .build_local(Default::default())

@@ -10,7 +10,7 @@ use coppicedb_node::{Node, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, PeerAddress};
 use coppicedb_rpc::InitTokenDigest;
 use coppicedb_storage::StorageEvent;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::RuntimeMetrics;
@@ -65,9 +65,6 @@ pub struct ApiThreadState {
     pub release_count: AtomicUsize,
     /// The thread was busier than the others at the last measurement, so it gets no new connection.
     pub is_too_busy: AtomicBool,
-    /// The requests that have finished since [`super::wake_interval`] last took these two, and their total duration.
-    pub recent_request_count: AtomicU32,
-    pub recent_request_us: AtomicU64,
     pub runtime: OnceLock<RuntimeMetrics>,
     /// Locked by another thread only for `/metrics` and the history.
     pub metrics: Mutex<RequestMetrics>,
@@ -88,7 +85,6 @@ pub struct ShardState {
     api_threads: Vec<ApiThreadState>,
     is_overloaded: AtomicBool,
     is_load_light: AtomicBool,
-    wake_interval_us: AtomicU64,
     map: Mutex<Arc<ClusterMap>>,
     /// The node's map at the last [`Self::publish_map`].
     checked_map: Mutex<Arc<ClusterMap>>,
@@ -121,15 +117,6 @@ impl ShardState {
 
     pub fn set_load_light(&self, is_light: bool) {
         self.is_load_light.store(is_light, Ordering::Relaxed);
-    }
-
-    /// Returns the least time between two wake-ups of each of the shard's request threads.
-    pub fn get_wake_interval(&self) -> Duration {
-        Duration::from_micros(self.wake_interval_us.load(Ordering::Relaxed))
-    }
-
-    pub fn set_wake_interval(&self, interval: Duration) {
-        self.wake_interval_us.store(interval.as_micros() as u64, Ordering::Relaxed);
     }
 
     pub fn get_map_version(&self) -> u64 {
