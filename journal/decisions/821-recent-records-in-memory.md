@@ -16,3 +16,15 @@ A prepare that waits for an item read its own records again at each try.
 | **A queue of the last second's records, by sequence number** | Chosen. The index still decides which sequence number is current, so the queue cannot be stale. |
 
 A new leader has an empty queue and reads the store, as before, so a replay stays covered after a failover. The queue has at most 4,096 records of a group.
+
+## Measured
+
+One release build switched the queue on and off at random every second, with ten seconds for each setting. Three nodes on six cores of a busy machine served 14,000 item writes/s,
+which was near their peak, at eight times the memory.
+
+| Queue | Median p50, p99 of the seconds, ms | Requests over their limit | CPU us of the request, log and prefetch threads |
+| --- | --- | --- | --- |
+| Off | 11.0, 31 | 45% | 116 |
+| On | 6.5, 24 | 20% | 116 |
+
+The CPU does not show the gain, because a shard's thread spends spare time on shorter turns. The queue takes about 3 records of each transaction for one second, and nothing under TLS, which has no replay records.
