@@ -30,7 +30,7 @@ With the data in memory, on a busy machine, an eighth changed closed loops of 4,
 ## Decision
 
 Not kept. An eighth saves 1-4% of the CPU and raises the peak by 3%, but costs a few dozen clients 2%. A quarter saves 10% at half of the peak, for a third more median latency.
-Neither lowers the p99, which decides the rate in limit. Commit WAKE_COMMIT has the mechanism, with an eighth and at most 400 us.
+Neither lowers the p99, which decides the rate in limit. Commit 2dfd1a18 has the mechanism, with an eighth and at most 400 us.
 
 ## Other settings
 
