@@ -12,18 +12,20 @@ made us read each new table back to copy its keys. The goal was at most 1.5 µs 
 `--native-store`: 2 GB of values of 2 KB in 12 stores, uniform overwrites, on ten cores of a VM whose other cores were busy.
 All figures are CPU time, kernel included. A merge's time is divided by the bytes that it writes, and it reads half as much again.
 
-| | Native store | RocksDB |
+| Three alternating pairs | Native store | RocksDB |
 | --- | --- | --- |
-| Checkpoint, µs/KB | 0.97 | 2.08 |
-| Merge, µs/KB | 1.35 | 3.39 |
-| KB merged for each write | 3.78 | 3.84 |
-| Bytes read for each write | 5506 | 11847 |
-| All CPU for each write, µs | 11.4 | 21.8 |
-| Cold value in a batch of four, µs | 14.3 | 15.6 |
-| Cold Query of 150 KB, µs | 152 | 108 |
-| Most tables over a key at that time | 10 | 2 |
+| Checkpoint, µs/KB | 0.97, 0.98, 0.95 | 2.08, 2.01, 1.91 |
+| Merge, µs/KB | 1.35, 1.39, 1.29 | 3.39, 3.65, 3.26 |
+| KB merged for each write | 3.78, 3.65, 3.81 | 3.84, 3.03, 3.85 |
+| Bytes read for each write | 5506, 5373, 5554 | 11847, 10036, 11854 |
+| All CPU for each write, µs | 11.4, 11.7, 11.0 | 21.8, 19.2, 20.7 |
+| Cold value in a batch of four, µs | 14.3, 16.0, 14.3 | 15.6, 18.3, 15.6 |
+| Cold Query of 150 KB, µs | 152, 180, 136 | 108, 141, 108 |
+| Most tables over a key at that time | 10, 8, 8 | 2, 2, 2 |
+| Disk space at the end, MiB | 2818, 2784, 2787 | 2470, 2565, 2440 |
 
 The cold Query is slower. Every table has some item of every player under this load, and RocksDB had just merged nearly everything.
+These runs had the first limits of the merges, 25% and 8 checkpoint tables. Compression was off: with it, a merge of random values took 3 µs for each KB before the writer learned to skip them.
 
 ## What each change gained
 

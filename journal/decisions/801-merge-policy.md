@@ -19,7 +19,7 @@ overwrites, and every due merge run at once. Sizes include key files and tails.
 | 184 | 12% | 7.2 | 1.13 | 10.9 |
 
 A model of keys alone had predicted the space exactly, and 3.6 to 4.5 and 4.8 to 6.1 for the writes. The stores here are larger in
-relation to their checkpoints than the model's. In `storage_benchmark`, with 2 GB, table writes are 2.6 times the checkpoints, and RocksDB's 2.5 times.
+relation to their checkpoints than the model's. In `storage_benchmark`, with 2 GB, table writes were 2.7 to 2.8 times the checkpoints, and RocksDB's 2.5 to 2.8 times.
 
 On a cluster with 3 GB of data and ample space, the first limits of 25% and 8 checkpoint tables lost to RocksDB: background work took 16 µs for each
 request in place of 10, and writes stalled at the peak. Eight checkpoints were 22% of that store, so nearly every round rewrote all bases, where RocksDB waited
@@ -65,5 +65,6 @@ slice hid the due checkpoint tables, and the second thread stayed idle.
 
 ## Not done
 
-- Bases end up with half of their limit on average, because a split is decided from the size of the inputs, overwritten values included.
+- The new limits were measured only in memory, and not yet on that cluster.
+- Bases end up with about half of their limit, because a split is decided from the size of the inputs, overwritten values included.
 - A Query reads one extent of each table that has its hash key. Under uniform writes those are all tables; see [800](800-table-format.md).

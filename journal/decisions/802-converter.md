@@ -39,6 +39,12 @@ current node, so it skips that name.
 **Bases have 64 MiB.** A step can free nothing before its base is durable, so the size of a base is the space that a conversion in
 place needs. Later merges join neighbors.
 
+## Measurements
+
+A node of format 8 with 790 MB of `purlane` in two shards, on two cores, with the old files in the page cache and a development build: the check took 0.7 s and the copy
+3.9 s. All 415,205 items were equal afterwards, and also when the earlier release was started on the kept directories. With 395 MB on a volume too small for both stores,
+the node was killed four times during the conversion. The earlier release refused the directory after each kill, and all items were equal at the end.
+
 ## What went wrong
 
 - The converter's tests made the first table that has neither blocks nor files. Reading it indexed an empty buffer and panicked. A
@@ -52,4 +58,5 @@ place needs. Later merges join neighbors.
 
 - The file system must exchange two names atomically. Without holes, or with hard links to the old tables, the check asks for more space.
 - Format 8 could recover the keys of one damaged block without a `.metadata` file. The converter reports that block's range.
+- A node does not listen while it converts. If it finishes more than 30 s after the others, the controller starts to rebuild its replicas elsewhere.
 - Salvage still reads an unconverted directory with RocksDB. Converting its overlay works, but needs space for the whole store.
