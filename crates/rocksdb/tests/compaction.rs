@@ -1,12 +1,15 @@
 //! Tests of compaction on stores of many slices.
 
+mod engines;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_rocksdb::TableIo;
 use coppicedb_storage::{Engine, EngineReader, EngineStatus, SpaceId, WriteBuffer};
+use engines::{ENGINE_KINDS, create_data_directory, open_disk};
 use tempfile::TempDir;
 
 /// Gives checkpoints of 1 MiB, and so slices of 12 MiB.
@@ -25,7 +28,7 @@ struct Store {
 }
 
 fn open_unconfirmed_engine(directory: &TempDir) -> Arc<dyn Engine> {
-    open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered, Arc::default()).unwrap().engine
+    open_disk(directory.path(), directory.path(), BUDGET_BYTES, TableIo::Buffered).unwrap().engine
 }
 
 fn open_engine(directory: &TempDir) -> Arc<dyn Engine> {
@@ -127,14 +130,16 @@ impl Store {
 
 #[test]
 fn test_overwrites_keep_contents_space_and_written_bytes_in_bounds_across_restarts() {
-    let directory = TempDir::new().unwrap();
-    let mut store = Store::fill(&directory);
-    for _ in 0..4 {
-        store.write_random_checkpoints(13);
-        store = store.reopen(&directory);
-        store.check_contents();
+    for engine_kind in ENGINE_KINDS {
+        let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+        let mut store = Store::fill(&directory);
+        for _ in 0..4 {
+            store.write_random_checkpoints(13);
+            store = store.reopen(&directory);
+            store.check_contents();
+        }
+        store.check_amplification();
     }
-    store.check_amplification();
 }
 
 #[test]
@@ -163,60 +168,66 @@ fn test_store_of_leveled_compaction_opens_and_is_compacted() {
 
 #[test]
 fn test_deleted_keys_free_their_space_without_further_writes() {
-    let directory = TempDir::new().unwrap();
-    let mut store = Store::fill(&directory);
-    store.write_checkpoint(&[], &Vec::from_iter((0..KEY_COUNT).filter(|number| number % 10 != 0)));
-    store.wait_until(|status| status.used_bytes < DATA_BYTES / 7);
-    store.check_contents();
+    for engine_kind in ENGINE_KINDS {
+        let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+        let mut store = Store::fill(&directory);
+        store.write_checkpoint(&[], &Vec::from_iter((0..KEY_COUNT).filter(|number| number % 10 != 0)));
+        store.wait_until(|status| status.used_bytes < DATA_BYTES / 7);
+        store.check_contents();
+    }
 }
 
 #[test]
 fn test_deleted_range_stays_in_a_snapshot_and_is_freed_after_a_restart() {
-    let directory = TempDir::new().unwrap();
-    let mut store = Store::fill(&directory);
-    let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId::ALL);
-    let old_versions = store.versions.clone();
-    store.delete_keys_from(KEY_COUNT / 8);
-    store.write_checkpoint(&[KEY_COUNT / 2], &[]);
-    assert!(read_versions(&*snapshot) == old_versions);
-    drop(snapshot);
-    store = store.reopen(&directory);
-    store.wait_until(|status| status.used_bytes < DATA_BYTES / 3);
-    store.check_contents();
+    for engine_kind in ENGINE_KINDS {
+        let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+        let mut store = Store::fill(&directory);
+        let snapshot = Arc::clone(&store.engine).create_snapshot(SpaceId::ALL);
+        let old_versions = store.versions.clone();
+        store.delete_keys_from(KEY_COUNT / 8);
+        store.write_checkpoint(&[KEY_COUNT / 2], &[]);
+        assert!(read_versions(&*snapshot) == old_versions);
+        drop(snapshot);
+        store = store.reopen(&directory);
+        store.wait_until(|status| status.used_bytes < DATA_BYTES / 3);
+        store.check_contents();
+    }
 }
 
 #[test]
 fn test_few_large_values_among_many_small_ones_free_their_space() {
-    const LARGE_VALUE_BYTES: usize = 100_000;
-    const GROUP_COUNT: u32 = 300;
-    for (replacement, should_restart) in [(None, false), (Some(b"small"), false), (None, true)] {
-        let directory = TempDir::new().unwrap();
-        let mut store = Store { engine: open_engine(&directory), versions: BTreeMap::new(), last_version: 0 };
-        let build_key = |group: u32, index: u32| (group << 8 | index).to_be_bytes();
-        for first_group in (0..GROUP_COUNT).step_by(10) {
+    for engine_kind in ENGINE_KINDS {
+        const LARGE_VALUE_BYTES: usize = 100_000;
+        const GROUP_COUNT: u32 = 300;
+        for (replacement, should_restart) in [(None, false), (Some(b"small"), false), (None, true)] {
+            let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+            let mut store = Store { engine: open_engine(&directory), versions: BTreeMap::new(), last_version: 0 };
+            let build_key = |group: u32, index: u32| (group << 8 | index).to_be_bytes();
+            for first_group in (0..GROUP_COUNT).step_by(10) {
+                let mut changes = WriteBuffer::default();
+                for group in first_group..first_group + 10 {
+                    changes.put(SPACE, &build_key(group, 0), &[7; LARGE_VALUE_BYTES]);
+                    (1..=100).for_each(|index| changes.put(SPACE, &build_key(group, index), b"small"));
+                }
+                store.engine.write_checkpoint(&changes, b"").unwrap();
+            }
             let mut changes = WriteBuffer::default();
-            for group in first_group..first_group + 10 {
-                changes.put(SPACE, &build_key(group, 0), &[7; LARGE_VALUE_BYTES]);
-                (1..=100).for_each(|index| changes.put(SPACE, &build_key(group, index), b"small"));
+            for key in (0..GROUP_COUNT).map(|group| build_key(group, 0)) {
+                match replacement {
+                    Some(value) => changes.put(SPACE, &key, value),
+                    None => changes.delete(SPACE, &key),
+                }
+            }
+            if should_restart {
+                // No compaction runs before a recovery is confirmed.
+                drop(store.engine);
+                store.engine = open_unconfirmed_engine(&directory);
             }
             store.engine.write_checkpoint(&changes, b"").unwrap();
-        }
-        let mut changes = WriteBuffer::default();
-        for key in (0..GROUP_COUNT).map(|group| build_key(group, 0)) {
-            match replacement {
-                Some(value) => changes.put(SPACE, &key, value),
-                None => changes.delete(SPACE, &key),
+            if should_restart {
+                store = store.reopen(&directory);
             }
+            store.wait_until(|status| status.used_bytes < u64::from(GROUP_COUNT) * LARGE_VALUE_BYTES as u64 / 4);
         }
-        if should_restart {
-            // No compaction runs before a recovery is confirmed.
-            drop(store.engine);
-            store.engine = open_unconfirmed_engine(&directory);
-        }
-        store.engine.write_checkpoint(&changes, b"").unwrap();
-        if should_restart {
-            store = store.reopen(&directory);
-        }
-        store.wait_until(|status| status.used_bytes < u64::from(GROUP_COUNT) * LARGE_VALUE_BYTES as u64 / 4);
     }
 }

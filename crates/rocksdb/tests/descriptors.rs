@@ -1,17 +1,20 @@
 //! The limit on open files. It applies to the whole process, so these tests have a program of their own.
 
+mod engines;
+
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_rocksdb::{EngineKind, TableIo};
 use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig};
+use engines::{ENGINE_KINDS, create_data_directory, open_disk};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Keeps the tests from running at once.
 static LIMIT_LOCK: Mutex<()> = Mutex::new(());
 
 fn open_storage(directory: &tempfile::TempDir) -> Opened {
-    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
+    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered).unwrap();
     Storage::open(disk, StorageConfig::from_memory_budget(1 << 20)).unwrap()
 }
 
@@ -20,9 +23,9 @@ fn count_open_descriptors() -> u64 {
 }
 
 /// Writes checkpoints with six free descriptors, also on a full disk if `is_follower`. Returns the fatal error.
-fn write_near_limit(is_follower: bool) -> String {
+fn write_near_limit(engine_kind: EngineKind, is_follower: bool) -> String {
     let _guard = LIMIT_LOCK.lock().unwrap();
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_data_directory(std::env::temp_dir(), engine_kind);
     let mut opened = open_storage(&directory);
     let open_count = count_open_descriptors();
     let limit = getrlimit(Resource::Nofile);
@@ -43,34 +46,38 @@ fn write_near_limit(is_follower: bool) -> String {
 
 #[test]
 fn test_store_that_nears_the_descriptor_limit_refuses_writes_instead_of_failing() {
-    assert_eq!(write_near_limit(false), "");
+    for engine_kind in ENGINE_KINDS {
+        assert_eq!(write_near_limit(engine_kind, false), "");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue 29")]
 fn test_follower_whose_majority_has_descriptors_does_not_fail_at_its_own_limit() {
-    let message = write_near_limit(true);
+    let message = write_near_limit(EngineKind::RocksDb, true);
     assert!(!message.contains("Too many open files"), "known issue 29: {message}");
 }
 
 #[test]
 fn test_checkpoints_between_two_ticks_notice_the_descriptor_limit() {
-    let _guard = LIMIT_LOCK.lock().unwrap();
-    let directory = tempfile::tempdir().unwrap();
-    let mut opened = open_storage(&directory);
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: Some(count_open_descriptors() + 40), ..limit }).unwrap();
-    opened.storage.handle_tick();
-    let mut write_count = 0;
-    while write_count < 100 && !opened.storage.get_health().is_full {
-        opened.storage.put(SpaceId(1), &[write_count], b"value");
-        opened.storage.begin_checkpoint(Bytes::new());
-        opened.run_jobs();
-        write_count += 1;
+    for engine_kind in ENGINE_KINDS {
+        let _guard = LIMIT_LOCK.lock().unwrap();
+        let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+        let mut opened = open_storage(&directory);
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: Some(count_open_descriptors() + 40), ..limit }).unwrap();
+        opened.storage.handle_tick();
+        let mut write_count = 0;
+        while write_count < 100 && !opened.storage.get_health().is_full {
+            opened.storage.put(SpaceId(1), &[write_count], b"value");
+            opened.storage.begin_checkpoint(Bytes::new());
+            opened.run_jobs();
+            write_count += 1;
+        }
+        setrlimit(Resource::Nofile, limit).unwrap();
+        assert!((1..100).contains(&write_count), "write_count={write_count}");
+        assert_eq!(opened.storage.get_failure().map(ToString::to_string), None);
     }
-    setrlimit(Resource::Nofile, limit).unwrap();
-    assert!((1..100).contains(&write_count), "write_count={write_count}");
-    assert_eq!(opened.storage.get_failure().map(ToString::to_string), None);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Tests of the storage layer on a real directory.
 
+mod engines;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::PermissionsExt;
@@ -9,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
-use coppicedb_rocksdb::{StoredFormat, TableIo, open_disk, read_stored_format};
+use coppicedb_rocksdb::{EngineKind, StoredFormat, TableIo, read_stored_format};
 use coppicedb_storage::model_check::{StoreModel, generate_spaces};
 use coppicedb_storage::{OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
+use engines::{ENGINE_KINDS, create_data_directory, open_disk};
 use tempfile::TempDir;
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -22,7 +25,11 @@ struct Directories(TempDir, TempDir);
 
 impl Directories {
     fn new() -> Self {
-        Self(TempDir::new().unwrap(), TempDir::new_in("/dev/shm").unwrap())
+        Self::with_engine(EngineKind::RocksDb)
+    }
+
+    fn with_engine(engine_kind: EngineKind) -> Self {
+        Self(create_data_directory(std::env::temp_dir(), engine_kind), TempDir::new_in("/dev/shm").unwrap())
     }
 
     fn open_storage(&self) -> Result<Opened, OpenError> {
@@ -34,8 +41,13 @@ impl Directories {
         let mut opened = self.open_storage().unwrap();
         (0..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 500]));
         complete_checkpoint(&mut opened);
-        let paths = fs::read_dir(self.0.path().join("store")).unwrap().map(|entry| entry.unwrap().path());
-        let table_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst"));
+        let paths = ["store", "store/tables"]
+            .into_iter()
+            .flat_map(|name| fs::read_dir(self.0.path().join(name)))
+            .flatten()
+            .map(|entry| entry.unwrap().path());
+        let table_paths =
+            paths.filter(|path| path.extension().is_some_and(|extension| extension == "sst" || extension == "table"));
         table_paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
     }
 }
@@ -46,7 +58,7 @@ fn open_storage(data_directory: &Path, runtime_directory: &Path, table_io: Table
         max_skipped_key_count: 2,
         ..StorageConfig::from_memory_budget(BUDGET_BYTES)
     };
-    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES, table_io, Default::default())?, config)
+    Storage::open(open_disk(data_directory, runtime_directory, BUDGET_BYTES, table_io)?, config)
 }
 
 fn complete_checkpoint(opened: &mut Opened) {
@@ -91,22 +103,24 @@ fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
 
 #[test]
 fn test_store_matches_the_model_across_checkpoints_and_restarts() {
-    let directories = Directories::new();
-    let mut rng = fastrand::Rng::with_seed(1);
-    let mut model = StoreModel::default();
-    for table_io in [TableIo::Buffered, TableIo::Direct].repeat(3) {
-        let mut opened = open_storage(directories.0.path(), directories.1.path(), table_io).unwrap();
-        model.check_contents(&opened.storage);
-        for _ in 0..40 {
-            let spaces = generate_spaces(&mut rng);
-            let snapshot = opened.storage.create_snapshot(spaces.clone());
-            let snapshot_model = model.clone();
-            for _ in 0..rng.usize(..100) {
-                model.apply_random_write(&mut opened.storage, &mut rng);
-                (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
+    for engine_kind in ENGINE_KINDS {
+        let directories = Directories::with_engine(engine_kind);
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut model = StoreModel::default();
+        for table_io in [TableIo::Buffered, TableIo::Direct].repeat(3) {
+            let mut opened = open_storage(directories.0.path(), directories.1.path(), table_io).unwrap();
+            model.check_contents(&opened.storage);
+            for _ in 0..40 {
+                let spaces = generate_spaces(&mut rng);
+                let snapshot = opened.storage.create_snapshot(spaces.clone());
+                let snapshot_model = model.clone();
+                for _ in 0..rng.usize(..100) {
+                    model.apply_random_write(&mut opened.storage, &mut rng);
+                    (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
+                }
+                complete_checkpoint(&mut opened);
+                snapshot_model.check_snapshot(&snapshot, &spaces, 100);
             }
-            complete_checkpoint(&mut opened);
-            snapshot_model.check_snapshot(&snapshot, &spaces, 100);
         }
     }
 }
@@ -133,28 +147,32 @@ fn test_killed_process_restarts_current_with_an_atomic_checkpoint() {
     if let [Some(data), Some(runtime)] = ["COUNTER_DATA", "COUNTER_RUNTIME"].map(std::env::var_os) {
         return run_counter(data.as_ref(), runtime.as_ref());
     }
-    let directories = Directories::new();
-    for iteration in 0..15 {
-        let mut child = Command::new(std::env::current_exe().unwrap())
-            .args(["test_killed_process", "--nocapture"])
-            .envs([("COUNTER_DATA", directories.0.path()), ("COUNTER_RUNTIME", directories.1.path())])
-            .stdout(Stdio::piped())
-            .spawn()
-            .unwrap();
-        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        let mut counters = lines.filter_map(|line| line.unwrap().strip_prefix("synced=")?.parse::<u64>().ok());
-        let first_counter = counters.nth(iteration).unwrap();
-        std::thread::sleep(std::time::Duration::from_micros(iteration as u64 * 700));
-        child.kill().unwrap();
-        child.wait().unwrap();
-        let synced_counter = counters.last().unwrap_or(first_counter);
+    for engine_kind in ENGINE_KINDS {
+        let directories = Directories::with_engine(engine_kind);
+        for iteration in 0..15 {
+            let mut child = Command::new(std::env::current_exe().unwrap())
+                .args(["test_killed_process", "--nocapture"])
+                .envs([("COUNTER_DATA", directories.0.path()), ("COUNTER_RUNTIME", directories.1.path())])
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap();
+            let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+            let mut counters = lines.filter_map(|line| line.unwrap().strip_prefix("synced=")?.parse::<u64>().ok());
+            let first_counter = counters.nth(iteration).unwrap();
+            std::thread::sleep(std::time::Duration::from_micros(iteration as u64 * 700));
+            child.kill().unwrap();
+            child.wait().unwrap();
+            let synced_counter = counters.last().unwrap_or(first_counter);
 
-        let Opened { mut storage, recovery, .. } = directories.open_storage().unwrap();
-        assert!(recovery.is_current && storage.get_synced_sequence().0 >= synced_counter);
-        assert!((0..3).all(|space| storage.get(SpaceId(space), b"counter") == recovery.checkpoint_state));
-        let first = recovery.checkpoint_state.map_or(0, |state| u64::from_le_bytes(state[..].try_into().unwrap())) + 1;
-        let expected: Vec<_> = (first..=storage.get_synced_sequence().0).map(|n| n.to_le_bytes().to_vec()).collect();
-        assert_eq!(recovery.records, expected);
+            let Opened { mut storage, recovery, .. } = directories.open_storage().unwrap();
+            assert!(recovery.is_current && storage.get_synced_sequence().0 >= synced_counter);
+            assert!((0..3).all(|space| storage.get(SpaceId(space), b"counter") == recovery.checkpoint_state));
+            let first =
+                recovery.checkpoint_state.map_or(0, |state| u64::from_le_bytes(state[..].try_into().unwrap())) + 1;
+            let expected: Vec<_> =
+                (first..=storage.get_synced_sequence().0).map(|n| n.to_le_bytes().to_vec()).collect();
+            assert_eq!(recovery.records, expected);
+        }
     }
 }
 
@@ -174,45 +192,47 @@ fn test_copy_at_another_path_outdates_the_original() {
 
 #[test]
 fn test_directory_is_locked_while_open() {
-    let directories = Directories::new();
-    let opened = directories.open_storage().unwrap();
-    let error = directories.open_storage().err().unwrap();
-    assert!(matches!(&error, OpenError::Io(message) if message.contains("another process")), "error={error}");
-    drop(opened);
-    assert!(directories.open_storage().is_ok());
+    for engine_kind in ENGINE_KINDS {
+        let directories = Directories::with_engine(engine_kind);
+        let opened = directories.open_storage().unwrap();
+        let error = directories.open_storage().err().unwrap();
+        assert!(matches!(&error, OpenError::Io(message) if message.contains("another process")), "error={error}");
+        drop(opened);
+        assert!(directories.open_storage().is_ok());
+    }
 }
 
 #[test]
 fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
-    for table_io in [TableIo::Buffered, TableIo::Direct] {
-        let directories = Directories::new();
-        let path = directories.write_table_file();
-        let mut opened = directories.open_storage().unwrap();
-        opened.storage.put(SPACE, &500u32.to_be_bytes(), b"new");
-        opened.storage.delete(SPACE, &600u32.to_be_bytes());
-        complete_checkpoint(&mut opened);
-        drop(opened);
-        let mut contents = fs::read(&path).unwrap();
-        contents[100] ^= 1;
-        fs::write(&path, contents).unwrap();
-        let file = fs::File::open(path).unwrap();
-        file.sync_all().unwrap();
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    for engine_kind in ENGINE_KINDS {
+        for table_io in [TableIo::Buffered, TableIo::Direct] {
+            let directories = Directories::with_engine(engine_kind);
+            let path = directories.write_table_file();
+            let mut opened = directories.open_storage().unwrap();
+            opened.storage.put(SPACE, &500u32.to_be_bytes(), b"new");
+            opened.storage.delete(SPACE, &600u32.to_be_bytes());
+            complete_checkpoint(&mut opened);
+            drop(opened);
+            let mut contents = fs::read(&path).unwrap();
+            contents[100] ^= 1;
+            fs::write(&path, contents).unwrap();
+            let file = fs::File::open(path).unwrap();
+            file.sync_all().unwrap();
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
 
-        let engine = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, table_io, Default::default())
-            .unwrap()
-            .engine;
-        let numbers: Vec<u32> = (100..1_100).step_by(10).chain([0]).collect();
-        let keys: Vec<_> = numbers.iter().map(|number| number.to_be_bytes()).collect();
-        let mut results = engine.get_values(&keys.iter().map(|key| (SPACE, &key[..])).collect::<Vec<_>>());
-        assert!(matches!(results.pop(), Some(Err(StorageError::Damaged(_)))), "table_io={table_io:?}");
-        for (number, result) in numbers.into_iter().zip(results) {
-            let expected = match number {
-                500 => Some(&b"new"[..]),
-                600 | 1_000.. => None,
-                _ => Some(&[7; 500][..]),
-            };
-            assert_eq!(result.unwrap().as_deref(), expected, "table_io={table_io:?}, number={number}");
+            let engine = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, table_io).unwrap().engine;
+            let numbers: Vec<u32> = (100..1_100).step_by(10).chain([0]).collect();
+            let keys: Vec<_> = numbers.iter().map(|number| number.to_be_bytes()).collect();
+            let mut results = engine.get_values(&keys.iter().map(|key| (SPACE, &key[..])).collect::<Vec<_>>());
+            assert!(matches!(results.pop(), Some(Err(StorageError::Damaged(_)))), "table_io={table_io:?}");
+            for (number, result) in numbers.into_iter().zip(results) {
+                let expected = match number {
+                    500 => Some(&b"new"[..]),
+                    600 | 1_000.. => None,
+                    _ => Some(&[7; 500][..]),
+                };
+                assert_eq!(result.unwrap().as_deref(), expected, "table_io={table_io:?}, number={number}");
+            }
         }
     }
 }
@@ -230,8 +250,7 @@ fn test_store_behind_the_metadata_copy_is_damaged_also_during_a_checkpoint() {
     fs::write(manifest_path, old_manifest).unwrap();
     fs::write(directories.0.path().join("log/checkpoint.pending"), b"").unwrap();
     // Only damage that `open_disk` reports leaves the log, and so the node's id, in use.
-    let result =
-        open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, TableIo::Buffered, Default::default());
+    let result = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, TableIo::Buffered);
     assert!(matches!(result, Err(OpenError::Damaged(_))));
 }
 
@@ -298,7 +317,7 @@ fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_chec
         if is_update_pending {
             fs::write(path.join("log/checkpoint.pending"), b"").unwrap();
         }
-        open_disk(path, directories.1.path(), BUDGET_BYTES, TableIo::Buffered, Default::default()).is_ok()
+        open_disk(path, directories.1.path(), BUDGET_BYTES, TableIo::Buffered).is_ok()
     };
     assert!(can_open(false));
     assert!(can_open(true), "the whole store is refused");

@@ -1,10 +1,13 @@
 //! Tests of scans whose steps reach their limit of work in the engine.
 
+mod engines;
+
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_rocksdb::TableIo;
 use coppicedb_storage::model_check::{StoreModel, collect_keys_in_steps};
 use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig, WriteBuffer};
+use engines::{ENGINE_KINDS, create_data_directory, open_disk};
 use tempfile::TempDir;
 
 const BUDGET_BYTES: u64 = 256 << 20;
@@ -14,11 +17,7 @@ fn open_storage(directory: &TempDir, table_io: TableIo, max_scan_step_work: usiz
     let max_skipped_key_count = usize::MAX;
     let config =
         StorageConfig { max_scan_step_work, max_skipped_key_count, ..StorageConfig::from_memory_budget(BUDGET_BYTES) };
-    Storage::open(
-        open_disk(directory.path(), directory.path(), BUDGET_BYTES, table_io, Default::default()).unwrap(),
-        config,
-    )
-    .unwrap()
+    Storage::open(open_disk(directory.path(), directory.path(), BUDGET_BYTES, table_io).unwrap(), config).unwrap()
 }
 
 fn write_checkpoint(opened: &mut Opened) {
@@ -52,31 +51,33 @@ fn test_step_passes_few_deleted_keys_and_few_bytes_of_their_values() {
 
 #[test]
 fn test_store_matches_the_model_with_any_limit_of_work() {
-    for (seed, max_scan_step_work) in [1, 2, 3, 5, 8, 13, 21, 140].into_iter().enumerate() {
-        let directory = TempDir::new().unwrap();
-        let table_io = [TableIo::Buffered, TableIo::Direct][seed % 2];
-        let mut rng = fastrand::Rng::with_seed(seed as u64);
-        let mut model = StoreModel::default();
-        let mut opened = open_storage(&directory, table_io, max_scan_step_work);
-        for _ in 0..30 {
-            let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
-            let snapshot_model = model.clone();
-            opened.storage.begin_checkpoint(Bytes::new()).unwrap();
-            for _ in 0..rng.usize(..150) {
-                model.apply_random_write(&mut opened.storage, &mut rng);
-                (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
+    for engine_kind in ENGINE_KINDS {
+        for (seed, max_scan_step_work) in [1, 2, 3, 5, 8, 13, 21, 140].into_iter().enumerate() {
+            let directory = create_data_directory(std::env::temp_dir(), engine_kind);
+            let table_io = [TableIo::Buffered, TableIo::Direct][seed % 2];
+            let mut rng = fastrand::Rng::with_seed(seed as u64);
+            let mut model = StoreModel::default();
+            let mut opened = open_storage(&directory, table_io, max_scan_step_work);
+            for _ in 0..30 {
+                let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
+                let snapshot_model = model.clone();
+                opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+                for _ in 0..rng.usize(..150) {
+                    model.apply_random_write(&mut opened.storage, &mut rng);
+                    (0..4).for_each(|_| model.check_random_reads(&mut opened.storage, &mut rng));
+                }
+                opened.run_jobs();
+                snapshot_model.check_snapshot(&snapshot, &SpaceId::ALL, 100);
             }
-            opened.run_jobs();
-            snapshot_model.check_snapshot(&snapshot, &SpaceId::ALL, 100);
+            model.check_contents(&opened.storage);
         }
-        model.check_contents(&opened.storage);
     }
 }
 
 #[test]
 fn test_scan_beyond_the_last_key_does_not_read_large_metadata() {
     let directory = TempDir::new().unwrap();
-    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
+    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered).unwrap();
     let engine = disk.engine;
     engine.confirm_recovery().unwrap();
     let metadata = vec![7; 2 << 20];

@@ -13,7 +13,7 @@ use crate::interception::{Call, intercept_calls, intercept_several_calls};
 use crate::{Fixture, SPACES, complete_checkpoint, truncate_file};
 
 /// Returns the path and the inode of each entry of `directory`.
-fn list_entries(directory: &Path) -> BTreeSet<(PathBuf, u64)> {
+pub fn list_entries(directory: &Path) -> BTreeSet<(PathBuf, u64)> {
     fs::read_dir(directory).unwrap().flatten().map(|entry| (entry.path(), entry.ino())).collect()
 }
 

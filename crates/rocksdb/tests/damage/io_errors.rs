@@ -12,14 +12,14 @@ use coppicedb_storage::{OpenError, Opened, StorageError};
 use crate::interception::{Call, intercept_calls};
 use crate::{Fixture, SPACES, STATE, complete_checkpoint, flip_bit, wait_until};
 
-const IO_ERROR: i64 = -libc::EIO as i64;
+pub const IO_ERROR: i64 = -libc::EIO as i64;
 
-fn is_scrubber_read(call: &Call) -> bool {
+pub fn is_scrubber_read(call: &Call) -> bool {
     call.thread_name == "scrub"
 }
 
 /// Executes a `pread64`, and flips a bit in the middle of its result.
-fn read_wrong_bytes(call: &Call) -> i64 {
+pub fn read_wrong_bytes(call: &Call) -> i64 {
     let [_, address, size_bytes, offset, ..] = call.arguments;
     // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
     let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes as usize) };
@@ -29,7 +29,7 @@ fn read_wrong_bytes(call: &Call) -> i64 {
 }
 
 /// Waits for the end of the scrubber's pass. It fails the test on a report of damage.
-fn wait_for_clean_pass(fixture: &Fixture, opened: &mut Opened) {
+pub fn wait_for_clean_pass(fixture: &Fixture, opened: &mut Opened) {
     let data_bytes: usize = fixture.expected.values().map(Vec::len).sum();
     wait_until(opened, |opened| {
         assert_eq!(opened.storage.take_damaged_ranges(), []);
@@ -39,7 +39,7 @@ fn wait_for_clean_pass(fixture: &Fixture, opened: &mut Opened) {
 }
 
 /// Returns the error that stops the node.
-fn wait_for_failure(opened: &mut Opened) -> StorageError {
+pub fn wait_for_failure(opened: &mut Opened) -> StorageError {
     wait_until(opened, |opened| opened.storage.get_failure().is_some());
     opened.storage.get_failure().unwrap().clone()
 }

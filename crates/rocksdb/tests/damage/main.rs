@@ -2,10 +2,13 @@
 
 mod checkpoint_crash;
 mod durability;
+#[path = "../engines/mod.rs"]
+mod engines;
 mod interception;
 mod io_errors;
 mod lost_tables;
 mod metadata_copies;
+mod native;
 mod overlay;
 mod table_repair;
 
@@ -18,8 +21,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_rocksdb::{TableIo, can_replace_store, open_disk};
+use coppicedb_rocksdb::{EngineKind, TableIo, can_replace_store};
 use coppicedb_storage::{DamagedRange, OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
+use engines::{ENGINE_KINDS, create_data_directory, open_disk};
 use interception::{Call, intercept_calls};
 use tempfile::TempDir;
 
@@ -66,9 +70,13 @@ fn complete_checkpoint(opened: &mut Opened) {
 }
 
 impl Fixture {
-    /// Writes two checkpoints. The second overwrites or deletes most keys, so an ignored block shows old values.
     fn new() -> Self {
-        let mut fixture = Self { directory: TempDir::new_in("/dev/shm").unwrap(), expected: BTreeMap::new() };
+        Self::with_engine(EngineKind::RocksDb)
+    }
+
+    /// Writes two checkpoints. The second overwrites or deletes most keys, so an ignored block shows old values.
+    fn with_engine(engine_kind: EngineKind) -> Self {
+        let mut fixture = Self { directory: create_data_directory("/dev/shm", engine_kind), expected: BTreeMap::new() };
         let mut opened = fixture.open_storage().unwrap();
         for version in 0..2 {
             for (space, number) in
@@ -92,13 +100,8 @@ impl Fixture {
     }
 
     fn open_storage(&self) -> Result<Opened, OpenError> {
-        let disk = open_disk(
-            self.directory.path(),
-            &self.directory.path().join("markers"),
-            BUDGET_BYTES,
-            TableIo::Buffered,
-            Default::default(),
-        )?;
+        let disk =
+            open_disk(self.directory.path(), &self.directory.path().join("markers"), BUDGET_BYTES, TableIo::Buffered)?;
         Storage::open(
             disk,
             StorageConfig { segment_bytes: 64 << 10, ..StorageConfig::from_memory_budget(BUDGET_BYTES) },
@@ -112,7 +115,8 @@ impl Fixture {
 
     /// Returns the files of the store whose names contain `pattern`, oldest first.
     fn list_files(&self, pattern: &str) -> Vec<PathBuf> {
-        let entries = fs::read_dir(self.directory.path().join("store")).unwrap().map(Result::unwrap);
+        let [store, tables] = ["store", "store/tables"].map(|name| self.directory.path().join(name));
+        let entries = fs::read_dir(if tables.exists() { tables } else { store }).unwrap().map(Result::unwrap);
         let mut paths: Vec<_> = entries
             .filter(|entry| entry.file_name().to_string_lossy().contains(pattern))
             .map(|entry| entry.path())
@@ -127,7 +131,7 @@ impl Fixture {
     }
 
     fn get_newest_table(&self) -> PathBuf {
-        self.list_files(".sst").pop().unwrap()
+        self.list_files(".sst").into_iter().chain(self.list_files(".table")).next_back().unwrap()
     }
 
     /// Reads every key in three ways. Returns false if a read has met damage, and otherwise asserts the results.
@@ -310,18 +314,20 @@ fn test_truncated_manifest_is_damage_and_keeps_every_table() {
 
 #[test]
 fn test_upgrade_of_a_directory_without_its_store_still_reports_every_key() {
-    let fixture = Fixture::new();
-    fs::remove_dir_all(fixture.directory.path().join("store")).unwrap();
-    let copy_path = fixture.directory.path().join("log/checkpoint");
-    let current_copy = fs::read(&copy_path).unwrap();
-    // The metadata starts with its version. It ends with a checksum, and so does the copy.
-    let mut older_copy = current_copy[..current_copy.len() - 16].to_vec();
-    older_copy[0] -= 1;
-    (0..2).for_each(|_| older_copy.extend(xxhash_rust::xxh3::xxh3_64(&older_copy).to_le_bytes()));
-    fs::write(&copy_path, older_copy).unwrap();
-    for _ in 0..2 {
-        assert_eq!(fixture.open_storage().unwrap().storage.take_damaged_ranges(), [DamagedRange::ALL]);
-        assert_eq!(fs::read(&copy_path).unwrap(), current_copy);
+    for engine_kind in ENGINE_KINDS {
+        let fixture = Fixture::with_engine(engine_kind);
+        fixture.list_files("").into_iter().for_each(|path| fs::remove_file(path).unwrap());
+        let copy_path = fixture.directory.path().join("log/checkpoint");
+        let current_copy = fs::read(&copy_path).unwrap();
+        // The metadata starts with its version. It ends with a checksum, and so does the copy.
+        let mut older_copy = current_copy[..current_copy.len() - 16].to_vec();
+        older_copy[0] -= 1;
+        (0..2).for_each(|_| older_copy.extend(xxhash_rust::xxh3::xxh3_64(&older_copy).to_le_bytes()));
+        fs::write(&copy_path, older_copy).unwrap();
+        for _ in 0..2 {
+            assert_eq!(fixture.open_storage().unwrap().storage.take_damaged_ranges(), [DamagedRange::ALL]);
+            assert_eq!(fs::read(&copy_path).unwrap(), current_copy);
+        }
     }
 }
 

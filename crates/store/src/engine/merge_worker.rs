@@ -95,6 +95,7 @@ impl StoreSet {
         let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
         let plan = rewrite().or_else(|| choose_merge(layouts, &is_busy, conditions, &self.config))?;
         let MergePlan { store, purpose, .. } = plan;
+        tracing::debug!(store, ?purpose, inputs = ?plan.get_input_numbers(), "starting a merge");
         merges.insert(store, (purpose, plan.estimate_output_bytes()));
         let job = Some((MergeJob::new(plan, &self.config), JobOutputs::new(self, purpose)));
         Some(Merge { stores: Arc::clone(self), store, purpose, job })

@@ -9,6 +9,8 @@ use crate::StoreError;
 
 /// The node stops once this many inspections of a table, each after a failed read, have found no damage.
 const MAX_CLEAN_INSPECTION_COUNT: u32 = 100;
+/// It also stops once this many inspections in a row have failed, as they do while the device answers no read.
+const MAX_FAILED_INSPECTION_COUNT: u32 = 3;
 
 /// The outcome of [`Scrubber::run_repair_step`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,7 @@ pub struct Scrubber {
     stores: Arc<StoreSet>,
     inspection: Option<Inspection>,
     clean_inspection_counts: BTreeMap<u64, u32>,
+    failed_inspection_count: u32,
     /// The tables that the running pass has yet to finish, the next one last. `None` between passes.
     unverified_tables: Option<Vec<u64>>,
     next_block_index: u32,
@@ -41,6 +44,7 @@ impl Scrubber {
             stores,
             inspection: None,
             clean_inspection_counts: BTreeMap::new(),
+            failed_inspection_count: 0,
             unverified_tables: None,
             next_block_index: 0,
         }
@@ -121,7 +125,8 @@ impl Scrubber {
         };
         let table_number = inspection.table_number;
         let result = inspection.run_step(&self.stores, &mut self.key_budget_bytes);
-        match result.inspect_err(|error| tracing::warn!(table_number, "cannot inspect a table: {error}")) {
+        self.failed_inspection_count = if result.is_ok() { 0 } else { self.failed_inspection_count + 1 };
+        match result {
             Ok(step @ (InspectionStep::Continue | InspectionStep::Confirm)) => {
                 self.inspection = Some(inspection);
                 return if matches!(step, InspectionStep::Confirm) {
@@ -133,7 +138,14 @@ impl Scrubber {
             Ok(InspectionStep::Finished) if inspection.has_found_damage => {
                 self.clean_inspection_counts.remove(&table_number);
             }
-            Ok(InspectionStep::Finished) | Err(_) => self.count_clean_inspection(table_number),
+            Ok(InspectionStep::Finished) => self.count_clean_inspection(table_number),
+            Err(error) if self.failed_inspection_count >= MAX_FAILED_INSPECTION_COUNT => {
+                self.stores.record_error(&error)
+            }
+            Err(error) => {
+                tracing::warn!(table_number, "cannot inspect a table: {error}");
+                self.stores.damage.lock().request_inspection(table_number, None);
+            }
         }
         RepairStep::Continue
     }
