@@ -1,4 +1,4 @@
-//! Damages stored blocks on several machines at once. A block stays latent until a read meets it, or until a scrub.
+//! Damages stored blocks and files on several machines at once. The damage stays latent until a read meets it, or until a scrub.
 //!
 //! Invariant: the machines lose disjoint sets of keys, also where a commit moves a lost value to another key.
 
@@ -17,9 +17,10 @@ const SCRUB_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) async fn corrupt_stores(simulation: &Simulation, rng: &mut Rng, duration: Duration) {
     let mut machines = simulation.get_world().list_machines();
     rng.shuffle(&mut machines);
-    machines.truncate(rng.usize(2..=machines.len()));
+    // Only a single machine can lose a table that has several columns.
+    machines.truncate(if rng.u8(..4) == 0 { 1 } else { rng.usize(2..=machines.len()) });
     // Either the machines divide the items among them, or the columns.
-    let divides_items = rng.bool();
+    let divides_items = machines.len() > 1 && rng.bool();
     let block_count = rng.u32(2..40);
     let find_owner = |space: SpaceId, key: &[u8]| {
         let class = match Column(space.0 as u8) {
@@ -33,8 +34,17 @@ pub(crate) async fn corrupt_stores(simulation: &Simulation, rng: &mut Rng, durat
     for _ in 0..block_count {
         let machine = machines[rng.usize(..machines.len())];
         let disk = simulation.get_world().machines[machine].disk.choose_disk(rng).clone();
-        let max_key_count = if divides_items { 1 } else { rng.usize(1..50) };
-        disk.damage_engine_range(max_key_count, |space, key| find_owner(space, key) == Some(machine));
+        match rng.u8(..8) {
+            0 => disk.damage_manifest_copy(),
+            1..4 if !divides_items => {
+                let is_damaged = disk.damage_table(|space| find_owner(space, &[]) == Some(machine));
+                simulation.get_world().add_count("table file damaged", is_damaged.into());
+            }
+            _ => {
+                let is_damaged = disk.damage_block(|space, key| find_owner(space, key) == Some(machine));
+                simulation.get_world().add_count("block damaged", is_damaged.into());
+            }
+        }
         simulation.sleep_for(duration / block_count).await;
     }
     wait_until_repaired(simulation).await;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use coppicedb_node::{Node, NodeConfig, Shard, ShardConfig, combine_restart_checks, summarize_truncated_records};
 use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, format_shard_address, parse_shard_address};
-use coppicedb_storage::memory::DiskImage;
 use coppicedb_storage::{OpenError, Opened, Storage};
+use coppicedb_store::memory::StoreDiskImage;
 
 use super::process::{Process, ShardThread};
 use super::volume::{Volume, VolumeImage};
@@ -84,9 +84,10 @@ impl World {
     pub fn add_machine(&mut self) {
         let index = self.machines.len();
         let max_shard_count = self.profile.max_shard_count;
+        let write_buffer_bytes = self.profile.storage.write_buffer_bytes;
         let rng = &mut self.rng;
         self.machines.push(Machine {
-            disk: Volume::new(rng, max_shard_count.into()),
+            disk: Volume::new(rng, max_shard_count.into(), write_buffer_bytes),
             shard_count: if rng.bool() { max_shard_count } else { rng.u8(1..=max_shard_count) },
             shard_ids: BTreeMap::new(),
             process: None,
@@ -148,7 +149,7 @@ impl World {
     /// Empties the directory of a shard that has stopped.
     pub(super) fn erase_shard(&mut self, endpoint: Endpoint) {
         let machine = &mut self.machines[endpoint.machine];
-        machine.disk.get_disk(endpoint.shard_index.into()).restore_image(&DiskImage::default());
+        machine.disk.get_disk(endpoint.shard_index.into()).restore_image(&StoreDiskImage::default());
         self.lost_node_ids.extend(machine.shard_ids.remove(&endpoint.shard_index));
         machine.node_id = machine.shard_ids.get(&0).copied();
     }
@@ -209,10 +210,12 @@ impl World {
         let mut storages = Vec::new();
         for shard_index in 0..machine.shard_count.max(machine.disk.count_stored_shards() as u8) {
             let disk = self.machines[index].disk.get_disk(shard_index.into());
-            let mut result = Storage::open(disk.create_disk(), self.profile.storage.clone());
+            let config = &self.profile.storage;
+            let mut result = disk.open_disk().and_then(|disk| Storage::open(disk, config.clone()));
             if self.machines[index].may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
-                let config = self.profile.storage.clone();
-                result = Storage::open_with_truncation(disk.create_disk(), config, summarize_truncated_records);
+                let open_storage =
+                    |disk| Storage::open_with_truncation(disk, config.clone(), summarize_truncated_records);
+                result = disk.open_disk().and_then(open_storage);
                 self.add_count("damage detected", 1);
             }
             match result {
@@ -303,6 +306,7 @@ impl World {
                     self.add_count(name, count);
                 }
             }
+            self.machines[index].disk.run_pending_merges();
             if self.profile.is_gateway_only(index) {
                 process.iterate_nodes().for_each(|node| self.check_gateway_only_node(node));
             }

@@ -75,13 +75,13 @@ impl StoreDisk {
         self.directory.list_files().into_iter().flatten().for_each(|name| self.directory.lose_file(name));
     }
 
-    /// Makes the running process verify all files. Returns whether any damage can be left that it has not repaired.
+    /// Makes the running process verify all files. Returns whether it has a damaged table that it has not rewritten.
     pub fn scrub_engine(&self) -> bool {
         let has_damage = self.list_tables().iter().any(|(_, table)| self.directory.is_damaged(table.get_id().number));
         if has_damage {
             self.run_scrub_pass();
         }
-        has_damage || self.get_workers().is_none()
+        has_damage
     }
 
     /// Makes the running process verify all files once.
