@@ -224,11 +224,11 @@ class Faults:
         self.restore_links()
 
     def damage_files(self, nodes: list[Node]) -> None:
-        pattern = self.rng.choice(["*.sst", "*.segment"])
+        suffixes = self.rng.choice([(".sst", ".table"), (".segment",)])
 
         def flip_bits(node: Node) -> None:
             node.is_damaged = True
-            for path in node.data_directory.rglob(pattern):
+            for path in [path for path in node.data_directory.rglob("*") if path.suffix in suffixes]:
                 content = bytearray(path.read_bytes())
                 for offset in range(self.rng.randrange(1000), len(content), 4096):
                     content[offset] ^= 1

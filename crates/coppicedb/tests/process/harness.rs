@@ -42,6 +42,11 @@ fn list_inherited_variables() -> impl Iterator<Item = (std::ffi::OsString, std::
     std::env::vars_os().filter(|(name, _)| name == "COPPICE_NATIVE_STORE")
 }
 
+/// Returns how the names of the table files end.
+pub fn get_table_suffix() -> &'static str {
+    if list_inherited_variables().next().is_some() { ".table" } else { ".sst" }
+}
+
 /// A child process that is killed when dropped.
 pub struct Process(Child);
 

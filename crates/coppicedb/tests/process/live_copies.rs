@@ -1,10 +1,11 @@
 //! Damages the copy of a document that its replica reads, and not only one that a migration has left behind.
 
 use crate::damage::{build_text, find_paths};
+use crate::harness::get_table_suffix;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::{Column, GroupId, LogIndex, MonotonicTime, Term};
-use coppicedb_rocksdb::{TableIo, open_disk};
+use coppicedb_rocksdb::{EngineKind, TableIo, open_disk_with_engine};
 use coppicedb_storage::{Opened, Storage, StorageConfig};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -47,7 +48,7 @@ fn find_texts(contents: &[u8]) -> Vec<(usize, usize)> {
 /// Returns the documents in the data blocks of the table files below `data_directory`.
 pub fn list_copies(data_directory: &Path) -> Vec<DocumentCopy> {
     let mut copies = Vec::new();
-    for path in find_paths(data_directory, ".sst") {
+    for path in find_paths(data_directory, get_table_suffix()) {
         let contents = fs::read(&path).unwrap_or_default();
         let metadata_offset =
             contents.windows(SENTINEL_VALUE.len()).position(|bytes| bytes[0] == 0 && bytes == SENTINEL_VALUE);
@@ -73,11 +74,15 @@ pub fn damage_copies(copies: &[DocumentCopy], id: usize) -> bool {
     })
 }
 
-/// Returns the table files of a running node, unless a compaction is writing or deleting one. Only live tables have
-/// metadata files.
+/// Returns the table files of a running node, unless a compaction is writing or deleting one. Only live tables of
+/// RocksDB have metadata files. A finished table of the native store ends with the same checksum as its key file.
 pub fn list_settled_tables(data_directory: &Path) -> Option<BTreeSet<PathBuf>> {
-    let paths = BTreeSet::from_iter(find_paths(data_directory, ".sst"));
-    paths.iter().all(|path| path.with_extension("metadata").exists()).then_some(paths)
+    let paths = BTreeSet::from_iter(find_paths(data_directory, get_table_suffix()));
+    let read_checksum = |path: &Path| fs::read(path).ok()?.last_chunk::<8>().copied();
+    let is_finished = |path: &Path| {
+        read_checksum(&path.with_extension("keys")).is_some_and(|checksum| read_checksum(path) == Some(checksum))
+    };
+    paths.iter().all(|path| path.with_extension("metadata").exists() || is_finished(path)).then_some(paths)
 }
 
 /// Copies the stopped node in `data_directory`, and returns the result of `read_shard` for each shard of the copy.
@@ -88,7 +93,15 @@ fn read_shards<T>(data_directory: &Path, copy_directory: &Path, read_shard: impl
     let runtime_directory = tempfile::tempdir().unwrap();
     let shards = [copy_directory.to_owned()].into_iter().chain(find_paths(copy_directory, "shard-"));
     let open_shard = |shard: PathBuf| {
-        let disk = open_disk(&shard, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
+        let engine_kind = EngineKind::detect_engine(&shard).unwrap().unwrap_or(EngineKind::RocksDb);
+        let disk = open_disk_with_engine(
+            engine_kind,
+            &shard,
+            runtime_directory.path(),
+            MEMORY_BYTES,
+            TableIo::Buffered,
+            Default::default(),
+        );
         Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(MEMORY_BYTES)).unwrap()
     };
     shards.map(open_shard).map(read_shard).collect()

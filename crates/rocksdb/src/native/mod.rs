@@ -22,6 +22,8 @@ use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, creat
 /// The entry of a store directory that holds the native store's files.
 pub(crate) const TABLES_DIRECTORY_NAME: &str = "tables";
 const MIB: u64 = 1 << 20;
+/// A start inspects about 256 MiB of missing tables, and leaves further ones to the scrubber.
+const MAX_START_STEP_COUNT: usize = 1_024;
 /// The spare files hold at most 128 times this size.
 const SPARE_UNIT_BYTES: u64 = 4 * MIB;
 
@@ -51,9 +53,11 @@ pub(crate) fn open_engine(
     directory.finish_start();
     let mut scrubber = Scrubber::new(Arc::clone(&stores));
     let is_overlay = is_overlay(&store_directory);
+    // A replica that knows of its missing tables does not become a leader whose reads then fail.
+    let max_step_count = if is_overlay { usize::MAX } else { MAX_START_STEP_COUNT };
+    (0..max_step_count).find(|_| scrubber.run_repair_step() == RepairStep::Idle);
     // No later process opens an overlay, and a salvage could otherwise read no key in the range of a missing table.
     if is_overlay {
-        while scrubber.run_repair_step() != RepairStep::Idle {}
         scrubber.discard_reported_blocks()?;
     }
     let workers = Workers::start(&stores, directory, scrubber, !is_overlay).map_err(describe_error)?;
