@@ -16,7 +16,7 @@ pub(crate) struct Volume {
 /// Returns random settings with which checkpoints of `write_buffer_bytes` have many blocks and soon need merges.
 fn generate_store_config(seed: u64, write_buffer_bytes: u64) -> StoreConfig {
     let mut rng = Rng::with_seed(seed);
-    let block_bytes = (write_buffer_bytes >> rng.u32(7..13)).clamp(32, 8 << 10);
+    let block_bytes = (write_buffer_bytes >> rng.u32(6..12)).clamp(32, 8 << 10);
     let max_base_bytes = (write_buffer_bytes << 2) >> rng.u32(..7);
     StoreConfig {
         block_bytes: block_bytes as usize,
@@ -34,7 +34,8 @@ impl Volume {
             let seed = rng.u64(..);
             let disk = StoreDisk::new(seed, generate_store_config(seed, write_buffer_bytes));
             disk.set_cold(seed.is_multiple_of(3));
-            disk
+            // With the profile's steps of two keys in every store, a seed would take half as long again.
+            disk.with_min_step_work(if seed.is_multiple_of(16) { 0 } else { 256 })
         };
         Self { disks: (0..max_shard_count).map(create_disk).collect() }
     }

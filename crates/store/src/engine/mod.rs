@@ -43,12 +43,15 @@ pub trait Scheduler: Send + Sync {
 pub struct StoreEngine {
     scheduler: Box<dyn Scheduler>,
     stores: Arc<StoreSet>,
+    /// A step of a scan may do this much work whatever its limit. The simulator's limit is tiny, and each step must
+    /// position a cursor in every table.
+    pub(crate) min_step_work: usize,
 }
 
 impl StoreEngine {
     /// `scheduler` must run the background work of `stores`.
     pub fn new(stores: Arc<StoreSet>, scheduler: Box<dyn Scheduler>) -> Self {
-        Self { scheduler, stores }
+        Self { scheduler, stores, min_step_work: 0 }
     }
 
     fn handle_read_error(&self, error: StoreError) -> StorageError {
@@ -66,6 +69,7 @@ impl StoreEngine {
         visit: &mut Visitor<'_>,
     ) -> Result<ScanStep, StorageError> {
         let Some((layout, column)) = contents.find_layout(space) else { return Ok(ScanStep::default()) };
+        let max_work = max_work.max(self.min_step_work);
         let StoreSet { directory, block_cache, .. } = &*self.stores;
         let result = read::scan_step(&**directory, block_cache, layout, (column, range), direction, max_work, visit);
         result.map_err(|error| self.handle_read_error(error))

@@ -25,6 +25,7 @@ pub struct StoreDisk {
     volume: MemoryDisk,
     pub(super) directory: MemoryDirectory,
     config: StoreConfig,
+    min_step_work: usize,
     /// Those of the running process.
     workers: Arc<Mutex<Weak<InlineWorkers>>>,
 }
@@ -44,7 +45,18 @@ impl StoreDisk {
     }
 
     fn from_volume(volume: MemoryDisk, seed: u64, config: StoreConfig) -> Self {
-        Self { directory: MemoryDirectory::on_volume(!seed, volume.clone()), volume, config, workers: Arc::default() }
+        Self {
+            directory: MemoryDirectory::on_volume(!seed, volume.clone()),
+            volume,
+            config,
+            min_step_work: 0,
+            workers: Arc::default(),
+        }
+    }
+
+    /// Lets each step of a scan do `min_step_work` in the store, also if the storage has a lower limit.
+    pub fn with_min_step_work(self, min_step_work: usize) -> Self {
+        Self { min_step_work, ..self }
     }
 
     /// Returns the directory of the store's files.
@@ -62,7 +74,7 @@ impl StoreDisk {
     pub fn open_engine(&self) -> Result<StoreEngine, OpenError> {
         let mut rng = fastrand::Rng::with_seed(self.directory.generate_nonce());
         let memory_limits = MemoryLimits {
-            block_cache_bytes: rng.usize(..2) << rng.u32(8..20),
+            block_cache_bytes: [0, 1 << 10, 1 << 20, 1 << 20][rng.usize(..4)],
             table_bytes: if rng.u8(..4) == 0 { 0 } else { u64::MAX },
             lost_key_bytes: 1 << 20,
         };
@@ -71,7 +83,9 @@ impl StoreDisk {
         let workers = InlineWorkers::new(Arc::clone(&stores), self.directory.clone(), self.volume.clone(), rng.u64(..));
         let workers = Arc::new(workers);
         *self.workers.lock() = Arc::downgrade(&workers);
-        Ok(StoreEngine::new(stores, Box::new(workers)))
+        let mut engine = StoreEngine::new(stores, Box::new(workers));
+        engine.min_step_work = self.min_step_work;
+        Ok(engine)
     }
 
     /// Runs up to `max_step_count` steps of each worker of the running process. Returns whether work can remain.
@@ -111,6 +125,6 @@ impl StoreDisk {
     pub fn copy_machine(&self) -> Self {
         let copy = Self::from_volume(self.volume.copy_machine(), self.directory.generate_nonce(), self.config.clone());
         copy.directory.restore_image(&self.directory.create_image());
-        copy
+        copy.with_min_step_work(self.min_step_work)
     }
 }

@@ -13,7 +13,7 @@ use super::MemoryDirectory;
 use crate::{Merge, MergeStep, RepairStep, Scheduler, Scrubber, StoreSet};
 
 /// A merge that no change has made due is looked for once in about this many ticks. So is the scrubber's next part.
-const IDLE_TICK_PERIOD: u8 = 20;
+const IDLE_TICK_PERIOD: u8 = 50;
 /// From this backlog on, a tick finishes all merges.
 const MAX_BACKLOG: f64 = 2.0;
 
