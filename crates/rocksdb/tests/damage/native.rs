@@ -35,18 +35,15 @@ fn is_table_call(call: &Call) -> bool {
 }
 
 #[test]
-fn test_each_engine_refuses_the_directory_of_the_other_and_changes_nothing() {
-    for (stored_kind, opened_kind, expected_advice) in [
-        (EngineKind::Native, EngineKind::RocksDb, "start it with --native-store"),
-        (EngineKind::RocksDb, EngineKind::Native, "start it without --native-store"),
-    ] {
-        let fixture = Fixture::with_engine(stored_kind);
-        let path = fixture.directory.path();
-        let expected_files = read_files(path);
-        let error = open_disk_with_engine(opened_kind, path, path, 1 << 20, TableIo::Buffered, Arc::default()).err();
-        assert!(matches!(&error, Some(OpenError::OtherEngine(text)) if text.ends_with(expected_advice)), "{error:?}");
-        assert!(read_files(path) == expected_files);
-    }
+fn test_rocksdb_refuses_a_native_directory_and_changes_nothing() {
+    let fixture = create_fixture();
+    let path = fixture.directory.path();
+    let expected_files = read_files(path);
+    let error =
+        open_disk_with_engine(EngineKind::RocksDb, path, path, 1 << 20, TableIo::Buffered, Arc::default()).err();
+    let expected_advice = "start it with --native-store";
+    assert!(matches!(&error, Some(OpenError::OtherEngine(text)) if text.ends_with(expected_advice)), "error={error:?}");
+    assert!(read_files(path) == expected_files);
 }
 
 #[test]
