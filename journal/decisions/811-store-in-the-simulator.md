@@ -31,9 +31,3 @@ The first version took twice the CPU time for 24 seeds (174 s against 90 s, on a
 blocks and the frequent merges, but checkpoints and merges were only 9% of the profile. Scans were 25%: every seed limits
 a step of a scan to two keys, which the map had ignored, and each step positions a cursor in every table. One store in 16
 keeps that limit, and the others may pass 256 keys. The write buffers keep it in every seed.
-
-## A wrong assumption that the process tests found
-
-The store compresses, and merges more eagerly, once "the volume is half full". On a volume that other programs had filled
-to 80%, a store of 100 MB did both although 50 GB were free, and four tests that look for their documents in the table
-files timed out. The share is now that of the tables in the sum of the tables and the free space.

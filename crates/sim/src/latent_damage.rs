@@ -37,12 +37,14 @@ pub(crate) async fn corrupt_stores(simulation: &Simulation, rng: &mut Rng, durat
         match rng.u8(..8) {
             0 => disk.damage_manifest_copy(),
             1..4 if !divides_items => {
-                let is_damaged = disk.damage_table(|space| find_owner(space, &[]) == Some(machine));
-                simulation.get_world().add_count("table file damaged", is_damaged.into());
+                if disk.damage_table(|space| find_owner(space, &[]) == Some(machine)) {
+                    simulation.get_world().add_count("table file damaged", 1);
+                }
             }
             _ => {
-                let is_damaged = disk.damage_block(|space, key| find_owner(space, key) == Some(machine));
-                simulation.get_world().add_count("block damaged", is_damaged.into());
+                if disk.damage_block(|space, key| find_owner(space, key) == Some(machine)) {
+                    simulation.get_world().add_count("block damaged", 1);
+                }
             }
         }
         simulation.sleep_for(duration / block_count).await;

@@ -15,6 +15,7 @@ const OLD_COPY_SEED_COUNT: u64 = 60;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
+    "block damaged",
     "call id reused",
     "damage detected",
     "disk trusted",
