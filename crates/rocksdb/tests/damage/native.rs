@@ -19,6 +19,8 @@ use crate::{Fixture, KEY_COUNT, SPACES, STATE, complete_checkpoint, create_key, 
 
 /// No two blocks of the fixture have more keys.
 const MAX_LOST_KEY_COUNT: usize = 60;
+/// This many checkpoints start a merge on any volume.
+const MERGED_CHECKPOINT_COUNT: u16 = 16;
 
 fn create_fixture() -> Fixture {
     Fixture::with_engine(EngineKind::Native)
@@ -124,7 +126,7 @@ fn test_backup_by_hard_links_keeps_its_files_through_a_repair_and_merges() {
     let oldest_path = fixture.list_files(".table").remove(0);
     let mut opened = fixture.open_storage().unwrap();
     fixture.repair_until_readable(&mut opened);
-    for number in 0..10 {
+    for number in 0..MERGED_CHECKPOINT_COUNT {
         fixture.put_value(&mut opened, SPACES[0], number, vec![9; 100_000]);
         complete_checkpoint(&mut opened);
     }
@@ -228,7 +230,7 @@ fn test_failed_write_or_sync_of_a_merge_is_retried_or_stops_the_node() {
     for (call_number, error_number) in
         [(libc::SYS_pwrite64, libc::ENOSPC), (libc::SYS_pwrite64, libc::EIO), (libc::SYS_fdatasync, libc::EIO)]
     {
-        let mut fixture = create_fixture();
+        let fixture = create_fixture();
         let oldest_path = fixture.list_files(".table").remove(0);
         let mut has_failed = false;
         let fail_once = move |call: &Call| {
@@ -236,9 +238,11 @@ fn test_failed_write_or_sync_of_a_merge_is_retried_or_stops_the_node() {
         };
         intercept_calls(call_number, fail_once, || {
             let mut opened = fixture.open_storage().unwrap();
-            for number in 0..6 {
-                fixture.put_value(&mut opened, SPACES[0], number, vec![9]);
-                opened.storage.begin_checkpoint(STATE).unwrap();
+            // No value changes, because the failure can come before the last checkpoint.
+            let key = (SPACES[0], create_key(1));
+            for _ in 0..MERGED_CHECKPOINT_COUNT {
+                opened.storage.put(key.0, &key.1, &fixture.expected[&key]);
+                opened.storage.begin_checkpoint(STATE);
                 opened.run_jobs();
             }
             if error_number == libc::ENOSPC {
