@@ -42,4 +42,5 @@ and the groups served 3.6 s after the loss and were fully replicated after 13 s.
 
 ## Tests
 
-The simulator's seeds from 2,000,000,000 on, and `crates/coppicedb/tests/process/lost_quorum.rs`.
+The simulator's seeds from 2,000,000,000 on, `crates/node/tests/cluster/lost_groups.rs` and `crates/coppicedb/tests/process/lost_quorum.rs`. Four planted bugs name them.
+Thirty seeds did not catch `recovery-ignores-lost-handoff`, because a range that is lost needlessly is still reported. It therefore has a directed test.

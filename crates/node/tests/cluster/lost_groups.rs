@@ -71,3 +71,36 @@ fn test_recovered_controller_has_the_table_that_its_survivor_missed() {
     assert!(matches!(result, Ok(ClientResponse::Catalog(CatalogResponse::Table(_)))), "result={result:?}");
     table.assert_values(&mut cluster, survivor, 0..8, 1);
 }
+
+#[test]
+fn test_source_takes_back_a_range_whose_handoff_the_survivor_never_got() {
+    let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    let node_ids = Vec::from_iter((0..7).map(|index| cluster.get_node(index).get_node_id()));
+    let (map, leaf) = (cluster.get_node(0).get_map().clone(), table.list_leaves(&mut cluster, 0).remove(0));
+    let source = cluster.find_leader(leaf.group_id);
+    let is_distant = |group: &&GroupRecord| {
+        let shared_ids = group.members.iter().filter(|id| map.groups[&leaf.group_id].members.contains(id));
+        shared_ids.count() <= 1 && !group.members.contains(&node_ids[source])
+    };
+    let destination = map.iterate_active_data_groups().find(is_distant).unwrap();
+    let mut indexes = Vec::from_iter((0..7).filter(|&index| destination.members.contains(&node_ids[index])));
+    let survivor = indexes.pop().unwrap();
+    cluster.crash_node(survivor);
+    cluster.advance_time(2 * SECOND);
+
+    let request =
+        AdminRequest::Migrate { table: TABLE_NAME.into(), partition_id: leaf.id, destination: Some(destination.id) };
+    cluster.submit_admin_request(source, request);
+    cluster.wait_until(|cluster| {
+        let mut leaders = cluster.iterate_nodes().flat_map(|(_, node)| node.iterate_partition_leaders());
+        leaders.all(|(.., leader)| !leader.list_owned_ranges().contains(&table.0.id.get_range()))
+    });
+    indexes.iter().for_each(|&index| cluster.crash_node(index));
+    cluster.start_node(survivor);
+    indexes.iter().for_each(|&index| remove_node(&mut cluster, source, node_ids[index]));
+    recover_groups(&mut cluster, source, true).unwrap();
+    table.assert_values(&mut cluster, survivor, 0..8, 1);
+    table.put_items(&mut cluster, survivor, 0..8, 2);
+}
