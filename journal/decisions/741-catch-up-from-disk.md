@@ -66,3 +66,6 @@ One of 360 seeds showed that (351, on top of commit 3ae1edc6). The retained log 
 The planted bug is `retained-log-begins-at-its-first-spill-file`. The simulator's logs now get as little as 3 KB of memory, in place of 20 KB, so that more seeds spill.
 
 That showed a second bug, in one of 300 seeds. A follower counted as in sync only if it had reached the base of the log in memory, so one that was a few milliseconds behind a small log kept its group under-replicated. The spilled entries now count too.
+
+The process test failed once in seven runs, and its log showed snapshots between the two shards of the returning node. The first shard's report had ended the process's longer repair timeout, or made it a destination, while the second
+still counted as down. A down shard is now not replaced until it has had as long to report as any node.

@@ -3,6 +3,7 @@
 //! None of this is replicated. A new controller derives it again from the map, and restarts the timeouts.
 
 use super::NodeObservation;
+use crate::topology::get_down_timeout;
 use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime, NodeId, NodeRecord, NodeState};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::time::Duration;
@@ -19,6 +20,10 @@ pub struct Absences {
     expected_nodes: FxHashSet<NodeId>,
     /// A node stays in this set until it returns, so the last nodes of a returning zone are not replaced.
     zone_outage_nodes: FxHashSet<NodeId>,
+    /// For each down shard of a process that has a running one, the time since which that is so.
+    missing_shards: FxHashMap<NodeId, MonotonicTime>,
+    /// Those of them that can still be starting, since the shards of a process report one after the other.
+    starting_shards: FxHashSet<NodeId>,
     /// The voters that have been down while their group's target lacked them.
     replaced_members: FxHashSet<(GroupId, NodeId)>,
 }
@@ -66,6 +71,22 @@ impl Absences {
         };
         let down_nodes = map.nodes.values().filter(|node| node.state == NodeState::Down);
         self.expected_nodes = down_nodes.filter(is_expected).map(|node| node.id).collect();
+        self.update_starting_shards(now, map);
+    }
+
+    fn update_starting_shards(&mut self, now: MonotonicTime, map: &ClusterMap) {
+        let filter_nodes = |state| map.nodes.values().filter(move |node| node.state == state);
+        let running_ids: FxHashSet<_> = filter_nodes(NodeState::Up).map(|node| node.process_id).collect();
+        let shards = filter_nodes(NodeState::Down).filter(|node| running_ids.contains(&node.process_id));
+        self.missing_shards =
+            shards.map(|node| (node.id, *self.missing_shards.get(&node.id).unwrap_or(&now))).collect();
+        let timeout = get_down_timeout(map);
+        let starting_shards = self.missing_shards.iter().filter(|(_, since)| now - **since < timeout);
+        self.starting_shards = starting_shards.map(|(&node_id, _)| node_id).collect();
+    }
+
+    pub(super) fn is_starting(&self, node_id: NodeId) -> bool {
+        self.starting_shards.contains(&node_id)
     }
 
     /// Records the moves that replace a down member, and forgets those that have ended. It runs after each plan.

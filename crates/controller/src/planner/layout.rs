@@ -39,6 +39,8 @@ pub(super) struct NodeSlot {
     pub is_down: bool,
     /// It has been silent for the replacement timeout.
     pub is_lost: bool,
+    /// It is down, but another shard of its process has just returned.
+    pub is_starting: bool,
     /// It is down, and within its timeout for a clean stop or a zone outage.
     pub is_expected: bool,
     /// It is draining, removed, superseded or gateway-only.
@@ -153,6 +155,7 @@ impl<'a> Layout<'a> {
                     is_up: node.can_receive_replicas(),
                     is_down: node.state == NodeState::Down,
                     is_lost: observation.is_some_and(|node| node.is_lost),
+                    is_starting: observations.absences.is_starting(node.id),
                     is_expected: observations.absences.is_expected(node.id),
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,

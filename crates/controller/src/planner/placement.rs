@@ -139,7 +139,7 @@ impl GroupPlan<'_> {
         let has_second_impaired_member = other_count + 1 < replica_count;
         // Only a complete replica is worth the longer timeouts.
         let is_expected = slot.is_expected && members.contains(&slot.id);
-        (slot.is_lost && !is_expected) || (slot.is_down && has_second_impaired_member)
+        !slot.is_starting && ((slot.is_lost && !is_expected) || (slot.is_down && has_second_impaired_member))
     }
 
     /// Puts each voter that was replaced while it was down back in the target, instead of an unfinished copy. The voter

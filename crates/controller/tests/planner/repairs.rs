@@ -82,6 +82,21 @@ fn test_shards_of_a_process_share_the_space_of_their_volume() {
 }
 
 #[test]
+fn test_shard_is_not_replaced_just_after_another_of_its_process_has_returned() {
+    let (mut model, zone_ids) = create_model(9);
+    model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];
+    model.set_state(zone_ids[1], NodeState::Down, true);
+    let is_replaced = |model: &mut Model| {
+        start_copies(model);
+        let mut groups = model.list_data_groups();
+        groups.any(|group| group.members.contains(&zone_ids[1]) && !group.target_members.contains(&zone_ids[1]))
+    };
+    assert!(!is_replaced(&mut model));
+    model.now = model.now + Duration::from_secs(4);
+    assert!(is_replaced(&mut model));
+}
+
+#[test]
 fn test_replicas_of_all_shards_count_against_the_whole_volume() {
     let (mut model, zone_ids) = create_model(9);
     model.map.nodes.get_mut(&zone_ids[1]).unwrap().process_id = zone_ids[0];
