@@ -18,7 +18,8 @@ const MIN_DOWN_MACHINE_COUNT: usize = 2;
 pub struct Absences {
     /// The down nodes whose clean-stop timeout or zone-outage timeout has not expired.
     expected_nodes: FxHashSet<NodeId>,
-    /// A node stays in this set until it returns, so the last nodes of a returning zone are not replaced.
+    /// The nodes of outages that have lasted for the replacement timeout. Each stays in this set until it returns, so the
+    /// last nodes of a returning zone are not replaced.
     zone_outage_nodes: FxHashSet<NodeId>,
     /// For each down shard of a process that has a running one, the time since which that is so.
     missing_shards: FxHashMap<NodeId, MonotonicTime>,
@@ -32,9 +33,9 @@ fn is_down(map: &ClusterMap, node_id: NodeId) -> bool {
     map.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Down)
 }
 
-/// Returns the down nodes of the zones that have an outage. A down node without a replica does not count, because its
-/// repair is complete.
-fn list_zone_outage_nodes(map: &ClusterMap) -> Vec<NodeId> {
+/// Returns the down nodes of the zones that have an outage of nodes for which `is_counted` holds. A down node without a
+/// replica does not count, because its repair is complete.
+fn list_zone_outage_nodes(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
     if map.nodes.values().filter(|node| node.state == NodeState::Down).count() < MIN_DOWN_MACHINE_COUNT {
         return Vec::new();
     }
@@ -51,7 +52,7 @@ fn list_zone_outage_nodes(map: &ClusterMap) -> Vec<NodeId> {
     for mut nodes in zones.into_values() {
         let machine_count = count_machines(&nodes);
         nodes.retain(|node| node.state == NodeState::Down);
-        let down_count = count_machines(&nodes);
+        let down_count = count_machines(&Vec::from_iter(nodes.iter().copied().filter(|node| is_counted(node.id))));
         if down_count >= MIN_DOWN_MACHINE_COUNT && down_count * MACHINES_PER_DOWN_MACHINE > machine_count {
             node_ids.extend(nodes.iter().map(|node| node.id));
         }
@@ -63,11 +64,15 @@ impl Absences {
     /// Decides which nodes are expected to return. It runs before each plan.
     pub fn update_nodes(&mut self, now: MonotonicTime, map: &ClusterMap, nodes: &FxHashMap<NodeId, NodeObservation>) {
         self.zone_outage_nodes.retain(|&node_id| is_down(map, node_id));
-        self.zone_outage_nodes.extend(list_zone_outage_nodes(map));
+        // A second machine that is down for a moment must not delay the repair of the first for the zone's timeout.
+        let is_lost = |node_id| nodes.get(&node_id).is_some_and(|node| node.is_lost);
+        self.zone_outage_nodes.extend(list_zone_outage_nodes(map, is_lost));
+        let mut outage_nodes = self.zone_outage_nodes.clone();
+        outage_nodes.extend(list_zone_outage_nodes(map, |_| true));
         let is_expected = |node: &&NodeRecord| {
             let silence = nodes.get(&node.id).map_or(Duration::ZERO, |node| now - node.reported_at);
             (map.stopped_processes.contains_key(&node.process_id) && silence < map.absence_timeouts.clean_stop)
-                || (self.zone_outage_nodes.contains(&node.id) && silence < map.absence_timeouts.zone_outage)
+                || (outage_nodes.contains(&node.id) && silence < map.absence_timeouts.zone_outage)
         };
         let down_nodes = map.nodes.values().filter(|node| node.state == NodeState::Down);
         self.expected_nodes = down_nodes.filter(is_expected).map(|node| node.id).collect();

@@ -152,6 +152,18 @@ fn test_zone_outage_needs_two_machines_and_over_a_tenth_and_ends_at_its_timeout(
 }
 
 #[test]
+fn test_only_a_lasting_zone_outage_delays_the_repair_of_its_last_node() {
+    for is_lasting in [false, true] {
+        let (mut model, zone_ids) = create_model(12);
+        model.set_state(zone_ids[0], NodeState::Down, true);
+        model.set_state(zone_ids[1], NodeState::Down, is_lasting);
+        assert_eq!(start_copies(&mut model), [], "is_lasting={is_lasting}");
+        model.set_state(zone_ids[1], NodeState::Up, false);
+        assert_eq!(start_copies(&mut model).is_empty(), is_lasting, "is_lasting={is_lasting}");
+    }
+}
+
+#[test]
 fn test_returned_node_cancels_its_repair_only_once_it_has_caught_up() {
     let (mut model, zone_ids) = create_model(6);
     model.set_state(zone_ids[1], NodeState::Down, true);
