@@ -15,6 +15,7 @@ mod traffic;
 mod warm_tables;
 
 pub(crate) use size::SizeSplitter;
+pub(crate) use split::MovedPart;
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
 
 use crate::group::Group;
