@@ -90,9 +90,6 @@ pub trait LocalNode {
     /// Returns all the node's replicas. Called only for admin requests.
     fn list_replicas(&self) -> Vec<HostedReplica>;
 
-    /// Returns the load that the node's clients offer to a group, and that its flow control holds back or refuses.
-    fn list_unserved_loads(&self) -> Vec<(GroupId, f32)>;
-
     /// Returns the nodes that the node's replicas have as members of their groups.
     fn list_replica_peers(&self) -> BTreeSet<NodeId>;
 

@@ -33,8 +33,6 @@ pub(crate) struct Report {
     /// The node's process is shutting down cleanly. Only its first shard says so.
     pub is_stopping: bool,
     pub groups: Vec<LedGroup>,
-    /// See [`crate::LocalNode::list_unserved_loads`].
-    pub unserved_loads: Vec<(GroupId, f32)>,
     /// Nodes that an operator removed, and that the reporter's map does not show as removed.
     pub removed_nodes: Vec<NodeId>,
 }

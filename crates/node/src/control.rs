@@ -24,7 +24,6 @@ struct LocalView<'a> {
     host: &'a ReplicaHost,
     groups: &'a LedGroups,
     stalls: &'a StallMonitor,
-    router: &'a coppicedb_router::Router,
     now: MonotonicTime,
 }
 
@@ -53,10 +52,6 @@ impl LocalNode for LocalView<'_> {
             })
         };
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()
-    }
-
-    fn list_unserved_loads(&self) -> Vec<(GroupId, f32)> {
-        self.router.list_unserved_loads(self.now)
     }
 
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
@@ -94,13 +89,7 @@ impl Node {
         action(
             &mut self.agent,
             self.now,
-            &LocalView {
-                host: &self.host,
-                groups: &self.groups,
-                stalls: &self.stalls,
-                router: &self.router,
-                now: self.now,
-            },
+            &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
         );
         self.host.allow_leading_alone(self.agent.can_lead_alone());
         self.host.allow_finishing_rejoin(self.agent.can_finish_rejoin());

@@ -27,8 +27,6 @@ pub struct LoadPlan {
     pub moves: Vec<(GroupId, f64)>,
     /// The [`GroupLoad::get_remaining_load`] of the report on which the plan is based.
     pub reported_load: f64,
-    /// The load that the gateways offer to the group, as a multiple of what it serves.
-    pub demand_factor: f64,
     /// A plan that is not urgent copies slowly.
     pub is_urgent: bool,
     /// Above this load of the group, a leader that is overloaded suspends the requests for its migrating leaves.

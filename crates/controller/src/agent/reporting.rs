@@ -158,7 +158,6 @@ impl Agent {
                 usage: self.reporting.usage,
                 is_stopping: self.reporting.is_stopping,
                 groups: groups.clone(),
-                unserved_loads: node.list_unserved_loads(),
                 removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
             };
             self.reporting.report_call = Some(self.request_update(&ControllerRequest::Report(report)));

@@ -67,7 +67,6 @@ impl Controller {
         let observation =
             NodeObservation { reported_at: now, disk: report.disk, usage: report.usage, degraded_at, is_lost: false };
         self.observations.nodes.insert(node_id, observation);
-        self.observations.demand.add_report(now, report.unserved_loads);
         if has_outlived_rollback {
             return;
         }

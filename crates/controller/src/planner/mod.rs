@@ -5,7 +5,6 @@
 mod absences;
 mod byte_shares;
 mod capacity;
-mod demand;
 mod layout;
 mod leaders;
 mod load;
@@ -16,7 +15,6 @@ mod successors;
 mod volumes;
 
 pub use absences::Absences;
-pub use demand::DemandSample;
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};
 pub(crate) use volumes::Volumes;
@@ -40,8 +38,6 @@ pub struct Observations {
     pub unreported_nodes: FxHashSet<NodeId>,
     /// The down nodes that are expected to return, and the moves that replace down nodes.
     pub absences: Absences,
-    /// The load that the groups are offered beyond what they serve.
-    pub demand: DemandSample,
 }
 
 /// The latest report of a node.

@@ -132,10 +132,6 @@ impl LocalNode for NodeView<'_> {
         self.groups.iter().filter(|(_, group)| group.voters.contains(&self.node_id)).map(describe).collect()
     }
 
-    fn list_unserved_loads(&self) -> Vec<(GroupId, f32)> {
-        Vec::new()
-    }
-
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
         let groups = self.groups.values().filter(|group| group.voters.contains(&self.node_id));
         groups.flat_map(|group| group.voters.clone()).collect()

@@ -4,7 +4,6 @@
 
 use super::MigrationSource;
 use crate::inspection::measure_leaves;
-use crate::shape::MovedPart;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{GroupId, LeaderContext, LoadPlan, get_encoded_bytes};
@@ -42,7 +41,7 @@ impl MigrationSource<'_> {
         let initial_load = measure_leaves(self.tree, self.migrations).get_remaining_load();
         let mut result = Err(format!("group_id={} has only load={initial_load:.0} left", self.group_id));
         if plan.is_urgent {
-            self.split_until_leaves_fit(context, plan, plan.compute_excess(initial_load));
+            self.split_until_leaves_fit(context, plan.compute_excess(initial_load), plan.moves.len());
         }
         for (index, &(destination, load)) in plan.moves.iter().enumerate() {
             let amount = plan.compute_move_load(
@@ -83,12 +82,10 @@ impl MigrationSource<'_> {
             && !context.map.is_table_dropped(leaf.get_table_id())
     }
 
-    /// Splits the best leaves for moving `total_load` where they are too large for one of the plan's equal
+    /// Splits the best leaves for moving `total_load` where they are too large for one of `destination_count` equal
     /// parts. Otherwise cold leaves would move in their place, or the controller would repeat its request for ever.
-    fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, plan: &LoadPlan, total_load: f64) {
-        let destination_count = plan.moves.len();
+    fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, total_load: f64, destination_count: usize) {
         let max_load = (1.0 + TOLERANCE) * total_load / destination_count as f64;
-        let part = MovedPart { load: total_load / destination_count as f64, demand_factor: plan.demand_factor };
         for _ in 0..MAX_SPLIT_COUNT {
             let leaves = self.tree.leaves.iter().filter(|(_, leaf)| self.can_migrate(context, leaf));
             let mut leaves: Vec<_> =
@@ -98,7 +95,7 @@ impl MigrationSource<'_> {
             while movable_load < (1.0 - TOLERANCE / destination_count as f64) * total_load
                 && let Some((_, load, range)) = leaves.pop()
             {
-                if load <= max_load || self.tree.split_for_move(context, &range, part, self.config.traffic_window) {
+                if load <= max_load || self.tree.split_for_move(context, &range, self.config.traffic_window) {
                     movable_load += load;
                 }
             }

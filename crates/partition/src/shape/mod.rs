@@ -15,7 +15,6 @@ mod traffic;
 mod warm_tables;
 
 pub(crate) use size::SizeSplitter;
-pub(crate) use split::MovedPart;
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
 
 use crate::group::Group;

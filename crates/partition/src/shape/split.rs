@@ -8,15 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A split for a move divides the rate limits by this. Its children have a fifth of a limit, so they are not cold.
-const MOVE_LIMIT_DIVISOR: f64 = 3.0;
-
-/// What a move needs for each destination.
-#[derive(Clone, Copy)]
-pub(crate) struct MovedPart {
-    pub(crate) load: f64,
-    /// See [`coppicedb_protocol::LoadPlan::demand_factor`]. It lowers the limits further, as far as `load` requires.
-    pub(crate) demand_factor: f64,
-}
+const MOVE_LIMIT_DIVISOR: u32 = 3;
 
 /// Returns the boundary at which a hash leaf is cut before the hash key of `key`.
 pub(super) fn get_hash_boundary(key: &[u8]) -> Key {
@@ -97,16 +89,12 @@ impl Tree {
         &mut self,
         context: &mut LeaderContext<'_>,
         range: &KeyRange,
-        part: MovedPart,
         window: Duration,
     ) -> bool {
         let (_, leaf) = self.leaves.get(&range.start).expect("the range is that of a leaf");
         let mut limits = context.map.get_split_limits(leaf.get_table_id());
-        let max_divisor = MOVE_LIMIT_DIVISOR * part.demand_factor;
-        let divisor = (f64::from(limits.write_rate) / part.load).min(max_divisor).max(MOVE_LIMIT_DIVISOR);
-        for limit in [&mut limits.write_rate, &mut limits.read_rate] {
-            *limit = (f64::from(*limit) / divisor).ceil() as u32;
-        }
+        limits.write_rate = limits.write_rate.div_ceil(MOVE_LIMIT_DIVISOR);
+        limits.read_rate = limits.read_rate.div_ceil(MOVE_LIMIT_DIVISOR);
         let Some(children) = heat::plan_heat_split(leaf, limits, window) else { return false };
         context.counters.move_split_count += 1;
         self.split_leaf(context, range, children);

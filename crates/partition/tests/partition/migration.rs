@@ -103,7 +103,6 @@ fn test_delayed_steps_of_finished_migration_change_nothing() {
 fn create_load_plan(cluster: &mut Cluster, loads: &[f64], is_urgent: bool) -> GroupCommand {
     let reported_load = cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now).get_remaining_load());
     GroupCommand::MoveLoad(LoadPlan {
-        demand_factor: 1.0,
         moves: loads.iter().map(|&load| (OTHER, load)).collect(),
         reported_load,
         is_urgent,

@@ -8,7 +8,6 @@
 //! only as fast as its old work ends, and nothing that holds an intent waits here.
 
 mod queue;
-mod unserved;
 mod window;
 
 pub(crate) use queue::PendingRequest;
@@ -25,7 +24,6 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use std::collections::VecDeque;
 use std::time::Duration;
-use unserved::UnservedLoads;
 use window::{Sample, Window, WindowSettings};
 
 /// An encoded item can have twice the bytes that count towards its limit, and a few more.
@@ -122,7 +120,6 @@ pub(crate) struct FlowControl {
     groups: FxHashMap<GroupId, Flow>,
     /// The groups whose queues are not empty, in the order in which they are served.
     blocked_group_ids: VecDeque<GroupId>,
-    unserved_loads: UnservedLoads,
     waiting_count: usize,
     waiting_bytes: u64,
     /// The items of unfinished scans and read transactions.
@@ -142,7 +139,6 @@ impl FlowControl {
             decrease_count: 0,
             groups: FxHashMap::default(),
             blocked_group_ids: VecDeque::new(),
-            unserved_loads: UnservedLoads::default(),
             waiting_count: 0,
             waiting_bytes: 0,
             result_bytes: 0,
@@ -175,7 +171,6 @@ impl FlowControl {
             let flow_bytes = flow.call_bytes + flow.queue.get_size_bytes();
             if flow_bytes >= free_bytes && !has_waited {
                 let overload = Overload::new(Limit::GroupMemory, Some(group_id), flow_bytes, free_bytes);
-                self.unserved_loads.add_request(group_id, &pending.request, now);
                 return Admission::Refused(pending, overload);
             }
             let is_open = flow.has_credit() && flow.queue.is_empty() && !flow.window.holds_new_requests(now);
@@ -186,7 +181,6 @@ impl FlowControl {
         let queue = if !(self.gateway.has_credit() && (has_waited || self.gateway.queue.is_empty())) {
             &mut self.gateway.queue
         } else if let Some(group_id) = blocked_group_id {
-            self.unserved_loads.add_request(group_id, &pending.request, now);
             let queue = &mut self.groups.get_mut(&group_id).expect("a blocked group has a flow").queue;
             if queue.is_empty() {
                 self.blocked_group_ids.push_back(group_id);
@@ -229,7 +223,6 @@ impl FlowControl {
                 let mut pending =
                     flow.queue.pop_request(self.config.max_wait, now).expect("a blocked group has a request");
                 pending.granted_group_ids.push(group_id);
-                self.unserved_loads.remove_request(group_id, &pending.request, now);
                 if flow.queue.is_empty() {
                     self.blocked_group_ids.pop_back();
                 }
@@ -267,9 +260,6 @@ impl FlowControl {
                 |pending: &PendingRequest| now >= pending.get_expiry(max_wait) || has_moved(&pending.request);
             for pending in queue.extract_requests(is_stale) {
                 let overload = pending.find_timeout(group_id, max_wait, now);
-                if let Some(group_id) = group_id.filter(|_| overload.is_none()) {
-                    self.unserved_loads.remove_request(group_id, &pending.request, now);
-                }
                 self.waiting_count -= 1;
                 self.waiting_bytes -= pending.size_bytes;
                 removed_requests.push((pending, overload));
@@ -347,10 +337,6 @@ impl FlowControl {
 
     pub fn get_decrease_count(&self) -> u64 {
         self.decrease_count
-    }
-
-    pub fn list_unserved_loads(&self, now: MonotonicTime) -> Vec<(GroupId, f32)> {
-        self.unserved_loads.list_loads(now)
     }
 
     pub fn get_waiting_count(&self) -> usize {

@@ -331,11 +331,6 @@ impl Router {
         self.calls.flow.get_waiting_count()
     }
 
-    /// Returns the load that flow control has recently held back or refused, for the groups with the most of it.
-    pub fn list_unserved_loads(&self, now: MonotonicTime) -> Vec<(GroupId, f32)> {
-        self.calls.flow.list_unserved_loads(now)
-    }
-
     /// Returns whether a new request would wait or be refused, whatever its keys are.
     pub fn is_overloaded(&self) -> bool {
         self.calls.flow.is_overloaded()

@@ -11,9 +11,9 @@ const PART_FRACTION: f64 = 0.25;
 /// Beside busy nodes, one that leads more than this fraction of the write limit may be asked for such a split. The rest
 /// of the limit is for the growth of its load until the parts have moved.
 const SPLIT_REQUEST_FRACTION: f64 = 0.75;
-/// A very hot node keeps one share of its load and gives one to each of this many destinations. See
-/// `journal/decisions/864-spreading-by-demand.md`.
-const MAX_DESTINATION_COUNT: usize = 64;
+/// A very hot node keeps one share of its load and gives one to each of this many destinations. It can be offered many
+/// times the load that it serves and reports. See `journal/decisions/640-spreading-a-viral-range.md`.
+const MAX_DESTINATION_COUNT: usize = 32;
 /// A load has more shares than this only while each is at least `PART_FRACTION` of the write limit and of the mean load.
 const MIN_SHARE_COUNT: f64 = 8.0;
 /// [`LoadPlan::suspension_load`] as a multiple of the mean led load. A cluster that is overloaded as a whole would lose
@@ -97,10 +97,9 @@ impl Round<'_> {
         let mut load = best_load.min(excess / get_change(group.members[0])).min(deficit.max(share));
 
         // A leaf moves whole. It lowers the sum of squares if it is below twice the best load.
-        // The source splits by the demand factor first, so the parts have about the loads that it reports for its leaves.
         let max_leaf_load = group.summary.max_leaf_load.min(group.load);
         let other_load = group.load - max_leaf_load;
-        let mean_leaf_load = other_load / group.demand_factor / f64::from(group.summary.leaf_count.max(2) - 1);
+        let mean_leaf_load = other_load / f64::from(group.summary.leaf_count.max(2) - 1);
         let part_load = self.estimate_part_load(source).filter(|&part_load| is_urgent && part_load <= 1.5 * best_load);
         let min_load = self.min_excess / 4.0;
         let mut needs_split = false;
@@ -116,11 +115,11 @@ impl Round<'_> {
         (load >= min_load).then_some(Move { load, gain: load * (2.0 * slope - load * curvature), needs_split })
     }
 
-    /// `cool_nodes` ends with the coolest. `fair_count` of them leaves enough for the other hot nodes.
-    pub fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>, fair_count: usize) {
+    /// `cool_nodes` ends with the coolest.
+    pub fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>) {
         let load = self.nodes[node].load;
         let share_count = load / (PART_FRACTION * self.mean_load.max(self.limits.write_rate.into()));
-        let max_share_count = (cool_nodes.len().min(fair_count).min(MAX_DESTINATION_COUNT) + 1) as f64;
+        let max_share_count = (cool_nodes.len().min(MAX_DESTINATION_COUNT) + 1) as f64;
         let share = load / share_count.min(max_share_count).max(MIN_SHARE_COUNT);
         let suspension_load = SUSPENSION_FACTOR * self.mean_led_load.max(self.light_load);
         let mut plans: BTreeMap<GroupId, LoadPlan> = BTreeMap::new();
@@ -146,11 +145,10 @@ impl Round<'_> {
             }
             let Some((Move { load, .. }, source, destination, position)) = best_move else { break };
             cool_nodes.remove(position);
-            // The source knows only the load that it serves.
-            let Group { id, load: offered_load, demand_factor, .. } = self.groups[source];
-            let reported_load = offered_load / demand_factor;
-            let plan = LoadPlan { moves: Vec::new(), reported_load, demand_factor, is_urgent, suspension_load };
-            plans.entry(id).or_insert(plan).moves.push((self.groups[destination].id, load / demand_factor));
+            let Group { id, load: reported_load, .. } = self.groups[source];
+            let plan =
+                plans.entry(id).or_insert(LoadPlan { moves: Vec::new(), reported_load, is_urgent, suspension_load });
+            plan.moves.push((self.groups[destination].id, load));
             // A slow copy must not delay an urgent move.
             self.record_move(source, destination, load, if is_urgent { MAX_SETTLING_TIME } else { SETTLING_TIME });
             if self.nodes[node].load <= (self.mean_load + self.hot_load) / 2.0 {

@@ -101,9 +101,6 @@ impl LoadBalancer {
         };
         let mut cool_nodes: Vec<usize> = other_nodes.iter().copied().filter(is_destination).collect();
 
-        let total_excess: f64 = hot_nodes.iter().map(|&node| round.get_ranked_load(node) - round.mean_load).sum();
-        let destinations_per_load = cool_nodes.len() as f64 / total_excess;
-
         let previous_periods = std::mem::take(&mut self.hot_periods);
         let planned_at = std::mem::replace(&mut self.planned_at, now);
         for &source in hot_nodes {
@@ -127,8 +124,7 @@ impl LoadBalancer {
                 if payback_time > MIN_HOT_TIME || is_overloaded {
                     period.started_at = now;
                 }
-                let fair_count = (destinations_per_load * (load - round.mean_load)).ceil() as usize;
-                round.offload_node(source, is_urgent, &mut cool_nodes, fair_count);
+                round.offload_node(source, is_urgent, &mut cool_nodes);
             }
             self.hot_periods.insert(id, period);
         }

@@ -2,10 +2,8 @@
 
 use crate::planner::Observations;
 use crate::planner::capacity::CapacityWeights;
-use coppicedb_protocol::{
-    ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, NodeId, NodeRecord, NodeState, SplitLimits,
-};
-use rustc_hash::{FxHashMap, FxHashSet};
+use coppicedb_protocol::{ClusterMap, GroupCommand, GroupId, GroupLoad, GroupRecord, NodeId, NodeRecord, SplitLimits};
+use rustc_hash::FxHashSet;
 use std::time::Duration;
 
 /// The weight of a write on a follower, where it is 1 on the leader. It is half of the CPU cost, or a node that follows
@@ -21,17 +19,12 @@ const LIGHT_LOAD_FRACTION: f64 = 0.4;
 pub(super) const URGENT_FRACTION: f64 = 0.25;
 /// At most about this many overloaded nodes report at the shortest interval by themselves.
 const MAX_FREQUENT_REPORTER_COUNT: usize = 100;
-/// Unserved load counts only for a group that serves this multiple of both the write limit and the mean load of a node.
-/// Requests also wait for a leader that is down or slow, or in a cluster that is overloaded as a whole.
-const MIN_DEMAND_LOAD_FACTOR: f64 = 2.0;
 
 pub(super) struct Group<'a> {
     pub id: GroupId,
     /// Indexes of nodes, with the leader first.
     pub members: Vec<usize>,
     pub summary: &'a GroupLoad,
-    /// The load that is offered to the group, as a multiple of that in `summary`. All other loads include this factor.
-    pub demand_factor: f64,
     /// `summary`'s remaining load after the planned moves.
     pub load: f64,
     pub can_receive: bool,
@@ -94,32 +87,6 @@ fn compute_member_cost(summary: &GroupLoad, position: usize) -> f64 {
     }
 }
 
-/// Returns the unserved load of each group that can give it away, or is doing so. One busy leaf cannot be spread.
-fn estimate_unserved_loads(
-    map: &ClusterMap,
-    observations: &Observations,
-    node_count: usize,
-) -> FxHashMap<GroupId, f64> {
-    let served_load: f64 = observations.groups.values().map(|group| group.load.get_load()).sum();
-    let mean_load = served_load / node_count.max(1) as f64;
-    let min_load = MIN_DEMAND_LOAD_FACTOR * mean_load.max(map.settings.split_limits.write_rate.into());
-    let gateways = map.nodes.values().filter(|node| matches!(node.state, NodeState::Up | NodeState::Draining));
-    let mut unserved_loads = observations.demand.estimate_unserved_loads(gateways.count());
-    unserved_loads.retain(|group_id, _| {
-        observations.groups.get(group_id).map(|group| &group.load).is_some_and(|summary| {
-            let load = summary.get_load();
-            is_mostly_outgoing(summary) || (load >= min_load && summary.max_leaf_load < load / 2.0)
-        })
-    });
-    unserved_loads
-}
-
-/// All unserved load of such a group counts as outgoing. Further migrations for its other leaves would delay those
-/// that relieve it.
-fn is_mostly_outgoing(summary: &GroupLoad) -> bool {
-    summary.outgoing_load > summary.get_load() / 2.0
-}
-
 impl<'a> Round<'a> {
     pub fn new(map: &ClusterMap, observations: &'a Observations, weights: &CapacityWeights) -> Self {
         // A group whose members are all degraded must still be able to shed its load.
@@ -131,8 +98,6 @@ impl<'a> Round<'a> {
             .filter(|node| node.is_fit_to_lead() || (node.can_receive_replicas() && leader_ids.contains(&node.id)));
         let mut nodes: Vec<Node> =
             up_nodes.map(|node| Node { id: node.id, is_available: true, ..Node::default() }).collect();
-        let unserved_loads = estimate_unserved_loads(map, observations, nodes.len());
-        let mut total_led_load = 0.0;
         let mut groups = Vec::new();
         for record in map.iterate_active_data_groups() {
             let find_node = |node_id: &NodeId| nodes.binary_search_by_key(node_id, |node| node.id).ok();
@@ -145,25 +110,21 @@ impl<'a> Round<'a> {
                 && record.members.iter().all(|id| map.nodes.get(id).is_some_and(NodeRecord::can_receive_replicas))
                 && record.members.iter().all(|&node_id| !observations.get_disk(node_id).is_nearly_full());
             let summary = &observation.load;
-            let unserved_load = unserved_loads.get(&record.id).copied().unwrap_or(0.0);
-            let is_scaled = unserved_load > 0.0 && !is_mostly_outgoing(summary);
-            let demand_factor = if is_scaled { 1.0 + unserved_load / summary.get_load() } else { 1.0 };
-            let outgoing_load = demand_factor * summary.outgoing_load + if is_scaled { 0.0 } else { unserved_load };
-            total_led_load += summary.get_load() + unserved_load;
-            let load = demand_factor * summary.get_remaining_load();
+            let load = summary.get_remaining_load();
             nodes[leader].led_load += load;
             nodes[leader].is_migrating |= summary.migration_count > 0;
             nodes[leader].led_groups.push(groups.len());
             for (position, &member) in members.iter().enumerate() {
                 let cost = compute_member_cost(summary, position);
                 nodes[member].load += cost * load;
-                nodes[member].outgoing_load += cost * outgoing_load;
+                nodes[member].outgoing_load += cost * summary.outgoing_load;
             }
-            groups.push(Group { id: record.id, members, summary, demand_factor, load, can_receive });
+            groups.push(Group { id: record.id, members, summary, load, can_receive });
         }
         let mean_load =
             nodes.iter().map(|node| node.load + node.outgoing_load).sum::<f64>() / nodes.len().max(1) as f64;
-        let mean_led_load = total_led_load / nodes.len().max(1) as f64;
+        let mean_led_load =
+            groups.iter().map(|group| group.summary.get_load()).sum::<f64>() / nodes.len().max(1) as f64;
         let mean_weight = nodes.iter().map(|node| weights.get_weight(node.id)).sum::<f64>() / nodes.len().max(1) as f64;
         for node in &mut nodes {
             node.capacity_offset = mean_load * (1.0 - weights.get_weight(node.id) / mean_weight);
