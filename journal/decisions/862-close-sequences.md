@@ -31,3 +31,7 @@ With four writers and 2,000 writes/s for 20 s, decimal, clock-time and binary ti
 - About one window in 500 of steady random keys looks as if an edge advanced. Its split comes half a second later. Batches of adjacent keys do so more often while a window holds only a few of them.
 - More than 12 writers that are further apart than a quarter of a second each are not recognized, because the leading one has too few of the 256 samples.
 - Merging needed no change. The leaves behind a sequence are cold, and merge after a minute as far as their sizes allow.
+
+## On real processes
+
+Four writers with numeric timestamps and 1,600 writes/s for 15 s, on three nodes, made 66 leaves before the change and 4 after it.

@@ -28,3 +28,7 @@ DynamoDB refuses to lower the values. Here they can be lowered, since that is th
 - A table that already has data can keep up to 2.5 parts in one group.
 - Nodes that join later get leaves only by load and bytes, until the value is set again.
 - Each range costs its source one pass over its retry records, so spreading from a busy group takes longer.
+
+## Result
+
+On 1,000 simulated nodes, a table with 250,000 writes/s was spread 13 s after its creation. It was then offered that rate for 4 s, and none of its 1,002,000 writes failed. That is one run.
