@@ -115,3 +115,64 @@ impl<H: FeedHost> Backfill<'_, H> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::FeedClient;
+    use coppicedb_protocol::{
+        ClientResponse, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse,
+        NodeId, Timestamp, Watermarks,
+    };
+    use futures_util::FutureExt;
+    use std::sync::Arc;
+
+    /// Answers at once, except that the first wait times out and that saving never ends.
+    #[derive(Default)]
+    struct RecordingHost {
+        steps: RefCell<Vec<&'static str>>,
+    }
+
+    impl FeedClient for RecordingHost {
+        async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+            let ClientRequest::Job(job) = request else {
+                self.steps.borrow_mut().push("save");
+                return pending().await;
+            };
+            let JobRequest::Call { request: GroupRequest::Feed(request), .. } = *job else { unreachable!() };
+            let (step, response) = match *request {
+                FeedRequest::Backfill { range, .. } => {
+                    ("page", FeedResponse::Backfilled { next_key: range.end, size_bytes: 1 })
+                }
+                FeedRequest::AwaitVisibility { ticket, .. } => {
+                    let watermarks = Watermarks { visible: ticket.unwrap_or_default(), ..Watermarks::default() };
+                    ("wait", FeedResponse::Visibility { ticket: Timestamp(1), watermarks })
+                }
+                request => panic!("request={request:?}"),
+            };
+            self.steps.borrow_mut().push(step);
+            Ok(ClientResponse::Job(JobResponse::Call(Ok(GroupResponse::Feed(Box::new(response))))))
+        }
+    }
+
+    impl FeedHost for RecordingHost {
+        fn get_node_id(&self) -> NodeId {
+            NodeId(1)
+        }
+
+        fn get_map(&self) -> Arc<ClusterMap> {
+            Arc::default()
+        }
+
+        async fn sleep_for(&self, _: Duration) {}
+    }
+
+    #[test]
+    fn test_backfill_ends_only_after_its_entries_are_visible() {
+        let address = IndexAddress { feed_id: TableId(2), root_group_id: GroupId(1) };
+        let host = &RecordingHost::default();
+        let backfill = Backfill { host, address, ranges: vec![RefCell::new(TableId(1).get_range())] };
+        assert_eq!(backfill.fill_index().now_or_never(), None);
+        assert_eq!(*host.steps.borrow(), ["page", "wait", "wait", "save"]);
+    }
+}
