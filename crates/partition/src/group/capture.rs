@@ -9,7 +9,7 @@ use coppicedb_protocol::{
     Prepare, Timestamp, Vote,
 };
 
-/// Backfills and loads can fill this fraction of a feed's queue. The rest is for clients' writes.
+/// Backfills, loads and time to live can fill this fraction of a feed's queue. The rest is for clients' writes.
 const BULK_SHARE_DIVISOR: u64 = 4;
 
 /// An action that has just been applied to an item.
@@ -90,7 +90,7 @@ impl Group {
         Err(GroupError::Overloaded(Overload { feed_id: Some(feed_id), ..overload }))
     }
 
-    /// Returns whether a backfill or a load of `key` must wait for the feeds of its table.
+    /// Returns whether a backfill, a load or the expiry of `key` must wait for the feeds of its table.
     pub(crate) fn is_bulk_load_throttled(&self, map: &ClusterMap, key: &[u8]) -> bool {
         self.feeds.find_backlog(map, key, self.config.max_feed_queue_bytes / BULK_SHARE_DIVISOR).is_some()
     }

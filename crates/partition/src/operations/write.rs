@@ -36,7 +36,7 @@ impl<'a> Writer<'a> {
         item: &Item,
     ) -> Result<(), BlockReason> {
         self.group.check_ownership(context, [key], Purpose::Access)?;
-        if self.group.migrations.is_throttled(key, context.now) {
+        if self.group.migrations.is_throttled(key, context.now) || self.group.is_bulk_load_throttled(context.map, key) {
             return Err(BlockReason::Throttle);
         }
         if self.group.intents.locks.is_locked(key) || self.queues.is_read_locked(key) {

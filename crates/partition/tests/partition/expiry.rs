@@ -1,10 +1,11 @@
 //! Time to live. The attribute `gold` holds the expiry of the items.
 
+use crate::feeds::{acknowledge_queue, add_index};
 use crate::harness::*;
 use crate::transactions::{read_version, validate_version};
 use coppicedb_budget::Observation;
 use coppicedb_model::{Item, Key, WriteKind};
-use coppicedb_partition::{ExpiryDemand, ExpiryPermit};
+use coppicedb_partition::{ExpiryDemand, ExpiryPermit, PartitionConfig};
 use coppicedb_protocol::*;
 use std::sync::Arc;
 use std::time::Duration;
@@ -266,4 +267,16 @@ fn test_unexpired_items_are_read_slowly_and_deletions_follow_the_budget() {
         let deleted_count = 50_000 - run_expiry(&mut cluster, NOW, 1);
         assert!(expected_counts.contains(&deleted_count), "request_count={request_count}, count={deleted_count}");
     }
+}
+
+#[test]
+fn test_expiry_waits_for_the_backlog_of_an_index() {
+    let cluster =
+        &mut add_index(Cluster::with_config(PartitionConfig { max_feed_queue_bytes: 10, ..Default::default() }));
+    set_attribute(cluster, Some("gold"));
+    cluster.write_item(create_put(&create_player_key(0), EXPIRED));
+    assert_eq!(run_expiry(cluster, NOW, 10), 1);
+    acknowledge_queue(cluster);
+    assert_eq!(run_expiry(cluster, NOW, 10), 0);
+    assert_eq!(cluster.call_leader(ROOT, |leader, _| leader.list_feed_backlogs().len()), 1);
 }

@@ -20,7 +20,7 @@ fn add_feed(cluster: &mut Cluster, schema: FeedSchema, end: Option<FeedBarrier>)
     (map.version, map.feeds.version, map.next_table_id) = (FEED_VERSION, FEED_VERSION, TableId(FEED.0 + 1));
 }
 
-fn add_index(mut cluster: Cluster) -> Cluster {
+pub fn add_index(mut cluster: Cluster) -> Cluster {
     let hash_attributes = vec![KeyAttribute { name: "gold".into(), key_type: KeyType::Number }];
     let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
     add_feed(&mut cluster, FeedSchema::Index(schema), None);
@@ -72,7 +72,7 @@ fn read_queue(cluster: &mut Cluster) -> Vec<(Timestamp, FeedWrites)> {
     }
 }
 
-fn acknowledge_queue(cluster: &mut Cluster) {
+pub fn acknowledge_queue(cluster: &mut Cluster) {
     let sequences = read_queue(cluster).into_iter().map(|(sequence, _)| sequence).collect();
     call_group(cluster, ROOT, FeedRequest::AcknowledgeQueue { feed_id: FEED, sequences });
 }
