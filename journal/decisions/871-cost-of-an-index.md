@@ -1,0 +1,27 @@
+# The cost of a secondary index
+
+## Question
+
+The design expected a keys-only global index to keep 85% of the rate of `purlane`, and one with all attributes 70%.
+
+## Method
+
+Three nodes of two threads ran on six cores, and the generator on four others. Each configuration got a new cluster with 600 players, and the configurations alternated three times.
+Compilers and the full test suite kept the load average of the 32 cores between 80 and 160, so even the runs without an index missed the latency limits. The closed-loop peak and the CPU time
+therefore stand in for the rate in limit. [performance.md](../../docs/reference/performance.md#secondary-indexes) has every run.
+
+## Results
+
+- **A keys-only index costs 7-11% more CPU for an item write at the peak, and one with all attributes 16-46%.** At 6,000 item writes/s the share is larger, 12-36%. The likely reason is that a delivery every 10 ms
+  and a round every 100 ms cost the same at any rate; it was not profiled.
+- **An idle cluster of three one-thread nodes takes 0.06-0.10 cores with an index, and 0.02-0.04 without.** The rounds and the polling of the queues never stop while a feed exists.
+- **A consistent read of a global index takes 47-75 ms at the median.** It needs about four rounds, each with a log entry or a confirmation in every group, and one delivery.
+  Its p99 met 150 ms in two runs of six. On a local index the median is 13-15 ms, most of it the wait for the next batch, and the p99 missed 25 ms in both runs.
+- **A backfill of 220 MB took 4.0 s for keys only and 7.9 s for all attributes**, in one run with all three nodes on two shared cores, before the background budget paced it.
+  That is 18 and 9 MB/s for each node, against a target of 30. It took 16 and 45 CPU-seconds for a GB.
+
+## Not tried
+
+- Waking the delivery when a local read waits, instead of at the next 10 ms.
+- Stopping the rounds while no group has captured a change.
+- Comparing a table without an index with the commit before feeds. Its added work is a few tests of an empty map for each write, and was not measured.
