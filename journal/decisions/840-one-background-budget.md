@@ -43,6 +43,20 @@ which the API reads a page a second time after its sample. The first page stays 
 
 The price is that only closed loops are paced, and that the first requests of many clients arrive together. With a limit of 500 ms, N clients always get 2N requests a second. Beyond that, flow control applies as before.
 
+## Result
+
+Three alternating runs of 5 s for each job, as the game's p99 in the median second. The new version was a development build with its assertions, and the old one the release, so the jobs' rates favour the old one.
+
+| Job | 7d50ad21: ms; items/s | With the budget |
+| --- | --- | --- |
+| None | 3.3, 3.6, 3.5 | 3.8, 4.4, 4.6 |
+| Scan, 64 | 28.7, 28.7, 28.7; 426,000-514,000 | 8.2, 8.7, 7.4; 149,000-180,000 |
+| Load, 64 | 69.6, 55.3, 14.3, and 98-475 in the worst second; 36,000-43,000 | 10.8, 9.2, 10.2, and 14-28; 12,600-15,800 |
+| Start of a backup, worst second | 61, 17, 16 | 6.7, 9.7, 5.4 |
+
+The jobs get about a third of the idle capacity, against a target of 70%. The steps of a job delay requests in proportion to its rate, whatever the pauses between them are, so a higher rate needs a thread that serves requests first.
+A running backup's effect on the p99 was below the noise of these runs, in both versions. In one run on cores that other programs saturated, the game alone had 18 ms, and the jobs still got 42,000-67,000 and 3,900-5,200 items/s.
+
 ## Wrong guesses
 
 - The first version divided the share among all jobs that had taken a step recently. A job that needs little, such as a checkpoint, then takes a whole part and leaves it unused. Now only the jobs in debt count.
@@ -52,3 +66,6 @@ The price is that only closed loops are paced, and that the first requests of ma
 ## What keeps a rate of its own
 
 `--migration-rate` and the 64 MB/s of snapshots remain as upper limits. A migration that relieves a hot leader is charged and never paused, because that leader's budget is at its minimum exactly then.
+
+Checkpoints and merges charge the budget, and keep the rates that follow the log. Slowing them while the foreground is delayed was written and not measured. Near the peak the foreground is always delayed, so it would mostly
+add sorted runs to every read. The rule that gives them half of the disk's time also stays, because the signal does not see the disk, and so does the limit for the catch-up from a leader's log.
