@@ -11,6 +11,11 @@ use crate::harness::{Model, check_file_sizes, generate_changes, open_engine, rea
 
 const CHECKPOINT_COUNT: usize = 6;
 
+/// Returns the metadata of the checkpoint after `index` others. Its size makes the manifest's files grow several times.
+fn build_metadata(index: usize) -> Vec<u8> {
+    vec![index as u8 + 1; 1 + 5_000 * index]
+}
+
 /// The changes of each checkpoint, and the contents before the first one and after each one.
 struct Script {
     seed: u64,
@@ -41,7 +46,7 @@ impl Script {
             return 0;
         }
         for (index, changes) in self.changes.iter().enumerate() {
-            if engine.write_checkpoint(changes, &[index as u8 + 1]).is_err() {
+            if engine.write_checkpoint(changes, &build_metadata(index)).is_err() {
                 return index;
             }
             disk.run_background_steps(20);
@@ -108,14 +113,14 @@ fn test_full_volume_at_each_operation_delays_the_work_and_leaves_no_file_behind(
             let engine = open_engine(&disk);
             disk.get_directory().fail_after(operation_count, ErrorKind::StorageFull);
             for (index, changes) in script.changes.iter().enumerate() {
-                if let Err(error) = engine.write_checkpoint(changes, &[index as u8 + 1]) {
+                if let Err(error) = engine.write_checkpoint(changes, &build_metadata(index)) {
                     assert!(matches!(error, StorageError::NoSpace(_)), "error={error}");
                     assert_eq!(read_contents(&*engine).as_ref(), Ok(&script.models[index]));
                     let crashed_disk = disk.copy_machine();
                     crashed_disk.lose_power();
                     assert!((index..=index + 1).contains(&script.check_recovery(&crashed_disk)));
                     disk.get_directory().stop_failing();
-                    engine.write_checkpoint(changes, &[index as u8 + 1]).unwrap();
+                    engine.write_checkpoint(changes, &build_metadata(index)).unwrap();
                 }
                 disk.run_background_steps(20);
             }
