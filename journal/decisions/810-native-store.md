@@ -45,3 +45,18 @@ With RocksDB, any open snapshot made overwritten keys count as lost too.
 
 **An inspection starts at the block whose read failed,** and reports after every 64 blocks. A base table has up to
 256 MiB, and a request would otherwise wait until all of it was read.
+
+## The first comparison
+
+Three nodes with two cores each, `--memory 1GB --direct-io` and 3 GB of data ran `purlane` once on each engine, right
+after the fill, at commit b2755bff.
+
+| Load | RocksDB | Native store |
+| --- | --- | --- |
+| 24,000 item writes/s | 111 µs for each request, of which 10 in the background | 113 µs, of which 16 in the background |
+| Closed loop | 30,200 item writes/s | 20,000, with stalls of writes (p99 of 580 ms) |
+
+The store was thus no gain yet. The likely cause is that eight checkpoints were 22% of so small a store, and so nearly
+every round of merges rewrote all bases. The store now merges less often while the volume has ample space. A second
+suspect is unmeasured: a store runs one merge at a time, and the paced merge of a slice does not speed up while that
+store's checkpoint tables accumulate behind it.

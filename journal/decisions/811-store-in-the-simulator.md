@@ -31,3 +31,9 @@ The first version took twice the CPU time for 24 seeds (174 s against 90 s, on a
 blocks and the frequent merges, but checkpoints and merges were only 9% of the profile. Scans were 25%: every seed limits
 a step of a scan to two keys, which the map had ignored, and each step positions a cursor in every table. One store in 16
 keeps that limit, and the others may pass 256 keys. The write buffers keep it in every seed.
+After that, 100 other seeds took 5.0 s each, against 3.7 s for the first 24 without the store. The two figures are not paired.
+
+## What the planted bugs showed about the tests
+
+The removal of the tables of a failed commit was first caught by nothing. A commit lacks space only while the manifest's
+files grow, and no test had a manifest of over 8 KiB. The tests of crashes and full volumes now use growing metadata.
