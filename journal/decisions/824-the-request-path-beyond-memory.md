@@ -61,3 +61,9 @@ That third is the next thing to find. mimalloc held 390 of 490 MiB, and glibc 55
 
 Two clusters ran at the same time on the same three cores, with 96 clients each and the data in memory. Over TLS they served 93, 92 and 95% of the requests of plain HTTP, at 6-7% more CPU for each.
 Two pairs of runs one after the other, with 768 new connections, had 25% and 14% more, on a machine whose noise was as large. The rate in limit was not measured over TLS.
+
+## Consistent reads against PostgreSQL
+
+Three alternating runs of 3 s for each client count gave 43, 53 and 81 thousand reads/s within the p99 limit, against 174, 122 and 97 for PostgreSQL. A read took 47-64 us of CPU, against 34-58.
+The machine was overloaded by other work, and the nodes got only 2.5-4.4 of their six cores, so these runs neither confirm nor replace the earlier ratios. They show that the ratio can be below 1 on a busy machine.
+A run on an idle one is still needed, and it should include 7d50ad21.
