@@ -7,6 +7,4 @@
 **Cause.** The woken survivor still took itself for the leader, and logged entries with current timestamps. The recovery commits the whole log, and the report took its time from the state after that.
 The design had noted that such entries prove nothing about generations, and missed that the same holds for their times.
 
-**Fix.** The time is read from the survivor's committed state when the command arrives, and is logged with the request. A second recovery before the group has settled keeps it.
-
-**Test.** `test_reported_time_precedes_the_uncommitted_writes_of_a_leader_that_was_paused`, with the planted bug `loss-report-dates-uncommitted-entries`.
+**Fix.** The time was first read from the survivor's committed state, which passed that test. [Bug 475](7475-loss-report-follows-a-fast-clock.md) then showed that no timestamp is a safe bound, and the report no longer has a time.

@@ -25,7 +25,7 @@ The survivor can lack entries on which other groups have acted.
   The first design compared generations alone, and would have let an uncommitted split take a range from its real owner.
 - **All lost groups are recovered together.** Two machines share several groups, and each settles with all others. Recovering one at a time would wait forever. Settling groups therefore answer each other, and rank claims in a way that gives the same owner in any order.
 - **A recovered group undoes all its own seals first,** instead of finding out which ones can still finish. The claims then show the destinations that have activated, and the others discard their copies.
-- **Transactions are left to ordinary recovery.** It aborts what it cannot prove. The report lists those that any group still had intents of. One that had ended everywhere else leaves no list of keys, so the report gives the time and the ranges instead.
+- **Transactions are left to ordinary recovery.** It aborts what it cannot prove. The report lists those that any group still had intents of. One that had ended everywhere else leaves no list of keys, so the report gives the ranges instead. It gives no time ([bug 474](../bugs/7474-loss-report-has-a-late-time.md), [bug 475](../bugs/7475-loss-report-follows-a-fast-clock.md)).
 - **Old members are fenced by `remove-node`,** because data nodes take no replies or migrations from a removed node. Two removed nodes can still elect each other, so the survivor answers any of their messages with its state, and they destroy a replica of an earlier era.
   The first version relied on a removed node learning of its removal. It never does if the lost nodes are also a majority of the old controller, whose map then has another history.
   Their map also made a lone survivor take itself for an old copy of a one-node cluster, and refuse requests. The skipped versions now tell the two apart.

@@ -7,7 +7,6 @@ use crate::message::Message;
 use crate::node::Node;
 use crate::stalls::StallMonitor;
 use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
-use coppicedb_partition::build_recovery_effect;
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
     ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeId, decode,
@@ -112,9 +111,7 @@ impl Node {
                 AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),
                 AgentOutput::TrustDisk => drop(self.host.trust_disk()),
                 AgentOutput::RecoverGroup { group_id, last_position, controller_effect } => {
-                    let effect = controller_effect.unwrap_or_else(|| {
-                        build_recovery_effect(|column, key| self.host.read_applied_value(group_id, column, key))
-                    });
+                    let effect = controller_effect.unwrap_or_else(coppicedb_partition::build_recovery_effect);
                     self.host.recover_group(group_id, last_position, vec![effect]);
                 }
                 AgentOutput::AdminResponse { request_id: TIME_REQUEST_TOKEN, result } => {

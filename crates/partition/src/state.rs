@@ -122,12 +122,7 @@ pub fn read_high_water(read_value: impl FnOnce(Column, &[u8]) -> Option<Bytes>) 
 
 /// Returns a timestamp below every vote that follows the entries in `store`.
 pub(crate) fn read_vote_floor(store: &mut dyn GroupStore) -> Timestamp {
-    compute_vote_floor(|column, key| store.get(column, key))
-}
-
-/// Like [`read_vote_floor`], for the records that `read_value` returns.
-pub(crate) fn compute_vote_floor(read_value: impl FnOnce(Column, &[u8]) -> Option<Bytes>) -> Timestamp {
-    let record = StateRecord::decode_record(read_value(METADATA, &RecordKind::GroupState.build_key(&[])));
+    let record = StateRecord::load_record(store);
     Timestamp(record.high_water.0.saturating_sub(record.margin_ns))
 }
 

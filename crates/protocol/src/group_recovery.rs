@@ -1,6 +1,6 @@
 //! The facts with which a group that has lost its quorum permanently is recovered, and the account of what it has lost.
 
-use crate::{GroupId, LogIndex, NodeId, Term, Timestamp};
+use crate::{GroupId, LogIndex, NodeId, Term};
 use coppicedb_model::{Key, KeyRange};
 use serde::{Deserialize, Serialize};
 
@@ -31,10 +31,10 @@ pub enum RecoveryProgress {
 }
 
 /// What a recovered data group may have lost. It is stored.
+///
+/// It has no time, because timestamps follow the fastest clock that any node has had.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossReport {
-    /// About the time up to which the survivor had every write.
-    pub intact_until: Timestamp,
     /// The keys that the group owned afterwards.
     pub owned_ranges: Vec<KeyRange>,
     /// Those of them that migrated to the group without reaching the survivor. Any of their items can be missing.

@@ -21,9 +21,7 @@ pub struct GroupRecovery {
 pub struct RecoveredGroup {
     /// The group.
     pub id: GroupId,
-    /// Writes since about this Unix time may be lost. It is 0 if no time is known.
-    pub intact_until_seconds: u64,
-    /// The keys whose later writes may be lost, also if their transactions have applied elsewhere.
+    /// The keys that lack the writes which the survivor had not received, also if their transactions have applied elsewhere.
     pub uncertain_ranges: Vec<UncertainRange>,
     /// The parts of those ranges in which items of any age may be missing.
     pub emptied_ranges: Vec<UncertainRange>,
@@ -74,7 +72,6 @@ impl RecoveredGroup {
         let describe_keys = |keys: &Vec<Key>| keys.iter().filter_map(|key| describe_key(map, key)).collect();
         Self {
             id,
-            intact_until_seconds: std::time::Duration::from_nanos(report.intact_until.0).as_secs(),
             uncertain_ranges: describe_ranges(&report.owned_ranges),
             emptied_ranges: describe_ranges(&report.emptied_ranges),
             transactions: report.transactions.iter().map(describe_keys).collect(),

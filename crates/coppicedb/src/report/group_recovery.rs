@@ -4,7 +4,7 @@ use coppicedb_controller::{GroupRecovery, ItemKey, RecoveredGroup, UncertainRang
 use coppicedb_protocol::LEDGER_TABLE_NAME;
 
 const NEXT_STEPS: &str = "\
-A transaction since those times can lack its writes to those ranges, even if it is not listed.
+The age of those writes is not known. A transaction can lack its writes to those ranges, even if it is not listed.
 A running backup reports a gap, and starts a new base scan.
 Each recovered group has one replica until `coppice status --wait-healthy` passes.
 ";
@@ -29,10 +29,6 @@ fn format_section(heading: &str, lines: impl Iterator<Item = String>) -> String 
 }
 
 fn format_group(group: &RecoveredGroup) -> String {
-    let writes = match group.intact_until_seconds {
-        0 => "Writes of any age".into(),
-        seconds => format!("Writes since about Unix time {seconds}"),
-    };
     let format_keys = |keys: &Vec<ItemKey>| match &keys[..] {
         [] => "    (no key is known)\n".into(),
         keys => format!("    {}\n", Vec::from_iter(keys.iter().map(format_key)).join(", ")),
@@ -42,7 +38,10 @@ fn format_group(group: &RecoveredGroup) -> String {
     let has_tokens = group.uncertain_ranges.iter().any(|range| range.table == LEDGER_TABLE_NAME);
     [
         format!("Group {} serves again.\n", group.id),
-        format_section(&format!("{writes} may be lost in"), group.uncertain_ranges.iter().map(format_range)),
+        format_section(
+            "Writes that the surviving replica had not received are lost in",
+            group.uncertain_ranges.iter().map(format_range),
+        ),
         format_section("Items of any age may be MISSING in", group.emptied_ranges.iter().map(format_range)),
         format_section(
             "Transactions that may be half applied",

@@ -106,8 +106,7 @@ fn test_source_takes_back_a_range_whose_handoff_the_survivor_never_got() {
 }
 
 #[test]
-fn test_reported_time_precedes_the_uncommitted_writes_of_a_leader_that_was_paused() {
-    const PAUSE_SECONDS: u32 = 10_000;
+fn test_recovery_keeps_the_uncommitted_writes_of_its_survivor() {
     let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
     let table = Table::create_table(&mut cluster);
     let group_id = table.0.root_group_id;
@@ -116,14 +115,10 @@ fn test_reported_time_precedes_the_uncommitted_writes_of_a_leader_that_was_pause
     let lost_indexes = [1, 2].map(|offset| (survivor + offset) % 3);
     let node_ids = lost_indexes.map(|index| cluster.get_node(index).get_node_id());
     cluster.isolate_node(survivor);
-    cluster.now = cluster.now + PAUSE_SECONDS * SECOND;
     table.submit_put(&mut cluster, survivor, 0, 2);
     cluster.advance_time(5 * SECOND);
     node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, survivor, node_id));
 
-    let result = recover_groups(&mut cluster, survivor, true);
-    let Ok(AdminResponse::GroupRecovery(recovery)) = result else { panic!("result={result:?}") };
+    recover_groups(&mut cluster, survivor, true).unwrap();
     table.assert_values(&mut cluster, survivor, 0..1, 2);
-    let group = recovery.groups.iter().find(|group| group.id == group_id).unwrap();
-    assert!((1..PAUSE_SECONDS.into()).contains(&group.intact_until_seconds), "group={group:?}");
 }

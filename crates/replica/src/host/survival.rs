@@ -1,7 +1,6 @@
 //! The host's interface to the recovery of a group that has lost its quorum permanently.
 
-use bytes::Bytes;
-use coppicedb_protocol::{Column, Effect, GroupId, LogIndex, NodeId, SurvivorStatus, Term};
+use coppicedb_protocol::{Effect, GroupId, LogIndex, NodeId, SurvivorStatus, Term};
 
 use super::ReplicaHost;
 use crate::ReplicaMessage;
@@ -29,12 +28,6 @@ impl ReplicaHost {
             let address = Address { group_id, local: ReplicaId::from_node(self.context.node_id), remote };
             self.context.send_durably(address, Body::Abandoned(Box::new(state)));
         }
-    }
-
-    /// Reads the local replica's store, which has only committed entries and can be outdated.
-    pub fn read_applied_value(&mut self, group_id: GroupId, column: Column, key: &[u8]) -> Option<Bytes> {
-        let core = &self.replicas.get_replica(group_id).filter(|replica| replica.core.is_intact())?.core;
-        self.context.storage.get(core.store_id.get_space(column), key)
     }
 
     /// Makes the local replica the group's only voter, and logs `effects`. Writes that it lacks are lost. Does nothing

@@ -156,6 +156,8 @@ fn test_follower_recovers_after_the_loss_of_any_one_spill_file() {
         cluster.start_machine(2);
         cluster.write_durably(GROUP);
         cluster.run_for(SECOND);
+        cluster.start_machine(0);
+        cluster.verify_groups();
     }
 }
 

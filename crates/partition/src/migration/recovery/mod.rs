@@ -18,13 +18,11 @@ use super::messages::{MigrationId, Step};
 use super::seal::load_sealed_records;
 use crate::group::Group;
 use crate::layout::{METADATA, RecordKind};
-use crate::state::compute_vote_floor;
-use bytes::Bytes;
 use claims::{Owners, list_gaps};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    Column, Effect, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, LossReport,
-    MonotonicTime, RangeMap, RecoveryProgress, Route, Term, Timestamp, decode, decode_stored, encode,
+    Effect, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, LossReport, MonotonicTime,
+    RangeMap, RecoveryProgress, Route, Term, decode, encode,
 };
 use peer::Claims;
 use serde::{Deserialize, Serialize};
@@ -37,13 +35,10 @@ const MAX_REPORTED_KEY_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 enum RecoveryRecord {
-    Requested {
-        intact_until: Timestamp,
-    },
+    Requested,
     /// Every migration from an earlier term has been undone or forgotten here.
     Settling {
         first_term: Term,
-        intact_until: Timestamp,
     },
     Finished(LossReport),
 }
@@ -55,22 +50,16 @@ impl RecoveryRecord {
 }
 
 /// Returns the effect that makes the next leader of a data group settle.
-///
-/// `read_value` reads the survivor's store before its uncommitted entries apply. A deposed leader can have logged those
-/// long after the writes that it lacks, so only the committed ones tell up to when it has every write.
-pub fn build_recovery_effect(mut read_value: impl FnMut(Column, &[u8]) -> Option<Bytes>) -> Effect {
-    let key = RecordKind::Recovery.build_key(&[]);
-    let intact_until = match read_value(METADATA, &key).map(|record| decode_stored(&record)) {
-        Some(RecoveryRecord::Requested { intact_until } | RecoveryRecord::Settling { intact_until, .. }) => {
-            intact_until
-        }
-        Some(RecoveryRecord::Finished(_)) | None => compute_vote_floor(read_value),
-    };
-    Effect::Put { column: METADATA, key, value: encode(&RecoveryRecord::Requested { intact_until }) }
+pub fn build_recovery_effect() -> Effect {
+    Effect::Put {
+        column: METADATA,
+        key: RecordKind::Recovery.build_key(&[]),
+        value: encode(&RecoveryRecord::Requested),
+    }
 }
 
 pub(crate) fn is_settling(store: &mut dyn GroupStore) -> bool {
-    RecoveryRecord::load_record(store).is_some_and(|record| !matches!(record, RecoveryRecord::Finished(_)))
+    matches!(RecoveryRecord::load_record(store), Some(RecoveryRecord::Requested | RecoveryRecord::Settling { .. }))
 }
 
 /// Answers [`coppicedb_protocol::GroupCommand::ReadRecovery`] for a group that is not settling.
@@ -97,7 +86,6 @@ fn join_ranges(ranges: impl Iterator<Item = KeyRange>) -> Vec<KeyRange> {
 /// The progress of one leader of a settling group. A later leader starts again.
 pub(crate) struct Settlement {
     id: MigrationId,
-    intact_until: Timestamp,
     claims: BTreeMap<GroupId, Claims>,
     /// The calls of the current round, and their receivers.
     calls: BTreeMap<u64, GroupId>,
@@ -107,23 +95,19 @@ pub(crate) struct Settlement {
 impl Settlement {
     /// Returns `None` unless the group must settle.
     pub(crate) fn load(context: &mut LeaderContext<'_>, group: &mut Group) -> Option<Self> {
-        let (term, intact_until) = match RecoveryRecord::load_record(context.store)? {
-            RecoveryRecord::Requested { intact_until } => {
+        let term = match RecoveryRecord::load_record(context.store)? {
+            RecoveryRecord::Requested => {
                 // Even a committed seal may have no destination left, and the claims show the ones that have.
                 load_sealed_records(context.store).into_iter().for_each(|record| group.revert_seal(context, record));
                 let first_term = context.store.get_term();
-                RecordKind::Recovery.put_record(
-                    context.store,
-                    &[],
-                    &RecoveryRecord::Settling { first_term, intact_until },
-                );
-                (first_term, intact_until)
+                RecordKind::Recovery.put_record(context.store, &[], &RecoveryRecord::Settling { first_term });
+                first_term
             }
-            RecoveryRecord::Settling { first_term, intact_until } => (first_term, intact_until),
+            RecoveryRecord::Settling { first_term } => first_term,
             RecoveryRecord::Finished(_) => return None,
         };
         let id = MigrationId { source: group.id, term, ordinal: 0 };
-        Some(Self { id, intact_until, claims: BTreeMap::new(), calls: BTreeMap::new(), next_round_at: context.now })
+        Some(Self { id, claims: BTreeMap::new(), calls: BTreeMap::new(), next_round_at: context.now })
     }
 
     pub(crate) fn get_next_round(&self) -> MonotonicTime {
@@ -234,7 +218,7 @@ impl Settlement {
     }
 
     fn finish_settlement(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, owners: &Owners) {
-        let mut report = LossReport { intact_until: self.intact_until, ..LossReport::default() };
+        let mut report = LossReport::default();
         let own_transactions = group.list_pending_transactions(context);
         let mut ranges = self.list_uncertain_ranges(group, owners);
         ranges.retain(|range| !context.map.is_table_deleted(TableId::from_key(&range.start)));
