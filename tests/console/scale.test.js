@@ -87,6 +87,15 @@ function buildResponses({ expanded_ids: expandedIds = [], bucket_count: bucketCo
       buckets: createList(bucketCount, (index) => createTotals(LEAF_COUNT / bucketCount, index)),
     },
     tree_outline: { rows: listRows(expandedIds), is_truncated: false, unavailable_groups: [5] },
+    history: {
+      unix_seconds: 86_400,
+      samples: createList(1_440, (minute) => {
+        const summary = { request_count: 1_000 + minute, failure_count: 0, p99_ms: 10, max_ms: 300 };
+        const summaries = Object.fromEntries(createList(10, (index) => [`table-${minute + index}`, summary]));
+        return { unix_seconds: 60 * minute, operations: { PutItem: summary }, tables: summaries };
+      }),
+      events: createList(1_000, (index) => ({ unix_seconds: 86_000, message: `Table table-${index} was created` })),
+    },
     hot_keys: { hash_keys: keys, items: [], unavailable_groups: [] },
   };
 }

@@ -46,16 +46,24 @@ function combineSummaries(summaries) {
 }
 
 /**
- * Returns a bar for each of `values`, whose tooltip is its label.
+ * Returns one element with a bar for each of `values`. Its tooltip is the label of the bar under the pointer.
  * @param {string} tone @param {{ value: number, label: string }[]} values
  */
 function createChart(tone, values) {
   const maxValue = Math.max(...values.map(({ value }) => value), Number.MIN_VALUE);
-  const bars = values.map(({ value, label }) => {
-    const bar = createElement("span", { class: tone, style: `height: ${(100 * value) / maxValue}%` });
-    return createElement("span", { title: label }, bar);
-  });
-  return createElement("span", { class: "chart" }, ...bars);
+  const corners = values.flatMap(({ value }, index) =>
+    [index, index + 1].map((edge) => `${(100 * edge) / values.length}% ${100 - (100 * value) / maxValue}%`),
+  );
+  const bars = createElement("span", { class: tone, style: `clip-path: polygon(0 100%, ${corners}, 100% 100%)` });
+  return createElement("span", { class: "chart", "data-labels": values.map(({ label }) => label).join("\n") }, bars);
+}
+
+/** @param {PointerEvent} event */
+export function updateChartTooltip(event) {
+  const chart = /** @type {Element} */ (event.target).closest(".chart");
+  if (!(chart instanceof HTMLElement)) return;
+  const [labels, { left, width }] = [chart.dataset.labels?.split("\n") ?? [], chart.getBoundingClientRect()];
+  chart.title = labels[Math.floor(((event.clientX - left) / width) * labels.length)] ?? "";
 }
 
 /**

@@ -10,7 +10,7 @@ import { renderCluster, renderNodes } from "./cluster.js";
 import { createElement, createNote, getControl, getElement, renderInto } from "./dom.js";
 import { formatInteger, formatTime } from "./format.js";
 import { BUCKET_COUNT, HeatMap } from "./heat_map.js";
-import { addHistory, getHistoryCursor, renderHistory } from "./history.js";
+import { addHistory, getHistoryCursor, renderHistory, updateChartTooltip } from "./history.js";
 import { HOT_KEY_COUNT, renderHotKeys } from "./hot_keys.js";
 import { markCurrent, markStale, showError, startProbes } from "./staleness.js";
 import { renderTree } from "./tree.js";
@@ -190,6 +190,7 @@ getElement("collapse").addEventListener("click", () => {
   expandedIds.clear();
   refreshTree().catch(handleError);
 });
+getElement("history").addEventListener("pointermove", updateChartTooltip);
 getElement("history-period").addEventListener("change", renderHistory);
 getElement("node-filter").addEventListener("input", () => status && renderNodes(status));
 getElement("table-filter").addEventListener("input", () => status && selectTable(status.tables));

@@ -132,9 +132,7 @@ pub fn restore_tables(options: RestoreOptions) -> Result<()> {
     let scope = RestoreScope { tables: tables.into_iter().collect(), hash_keys: hash_keys.into_iter().collect() };
     let request = Request::Restore { source: s3.build_location(source)?, time, allow_uncertain, table_suffix, scope };
     run_job(&client, &request, |job| {
-        let items = job.item_count.map(|count| format!("\nThe result has {}", format_count(count, "item", "items")));
-        let tables = format_count(job.table_count, "table", "tables");
-        format!("Restored {tables} as of {}{}", format_job_time(job), items.unwrap_or_default())
+        format!("Restored {} as of {}", format_count(job.table_count, "table", "tables"), format_job_time(job))
     })
 }
 
@@ -252,7 +250,12 @@ pub(super) fn run_job(
     let status_request =
         if matches!(request, Request::Export { .. }) { Request::ExportStatus } else { Request::JobStatus };
     let job = poll_job(&client, &status_request, client.fetch_response(request)?, ENDPOINT_TIMEOUT)?;
-    let text = if options.json { serde_json::to_string(&job)? } else { describe_result(&job) + &format_bounds(&job) };
+    let item_line = job.item_count.map(|count| format!("\nItems written: {count}")).unwrap_or_default();
+    let text = if options.json {
+        serde_json::to_string(&job)?
+    } else {
+        describe_result(&job) + &format_bounds(&job) + &item_line
+    };
     writeln!(stdout(), "{text}")?;
     job.diagnostics.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
     if job.is_order_unverified {

@@ -2,10 +2,9 @@
 
 use super::backup::{S3Options, run_job};
 use crate::admin_client::ClientOptions;
-use crate::report::format_count;
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use coppicedb_backup::{CsvOptions, ImportFormat, JobStatus, Request};
+use coppicedb_backup::{CsvOptions, ImportFormat, Request};
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 
 /// A source with one of these extensions is a file, and any other is a directory.
@@ -89,10 +88,9 @@ pub fn import_table(options: ImportOptions) -> Result<()> {
         is_csv || (csv_delimiter.is_none() && csv_header.is_none()),
         "--csv-delimiter and --csv-header require --format csv"
     );
-    let format_items = |job: &JobStatus| format_count(job.item_count.unwrap_or(0), "item", "items");
     let Some(hash_key) = hash_key else {
         let request = Request::IncrementalImport { source: s3.build_location(source)?, table: table.clone() };
-        return run_job(&client, &request, |job| format!("Applied the changes of {} to {table}", format_items(job)));
+        return run_job(&client, &request, |_| format!("Applied the export to {table}"));
     };
     ensure!(sort_key.as_ref().is_none_or(|key| key.name != hash_key.name), "--sort-key must differ from --hash-key");
     let (source, format) = if format == SourceFormat::Export {
@@ -104,5 +102,5 @@ pub fn import_table(options: ImportOptions) -> Result<()> {
     };
     let (source, key_schema) = (s3.build_location(source)?, KeySchema { hash_key, sort_key });
     let request = Request::Import { source, table: table.clone(), key_schema, format };
-    run_job(&client, &request, |job| format!("Imported {table}\nThe result has {}", format_items(job)))
+    run_job(&client, &request, |_| format!("Imported {table}"))
 }
