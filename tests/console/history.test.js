@@ -25,7 +25,8 @@ test("test_paused_node_is_an_event_and_fails_no_request", async (context) => {
   await waitForText(page, "#history tr", /^PutItem43[\d.,]+ ms at \d\d:\d\d0$/);
   await waitForText(page, "#history tr", /^wallets3[\d.,]+ ms/);
   await waitForText(page, "#busiest-table", "inventory");
-  await waitForText(page, "#events", "Table wallets was created");
+  await callOperation(url, "CreateTable", buildTableDefinition("guilds"));
+  await waitForText(page, "#events", "Table guilds was created");
   await waitForText(page, "#health", "Healthy");
 
   await page.evaluate(() => {
