@@ -273,6 +273,26 @@ the commit at which it was written, and a later one on the same subject can repl
 - [894](decisions/894-incremental-imports.md) An incremental import writes through fenced transactions
 - [870](decisions/870-secondary-indexes.md) Secondary indexes as asynchronous feeds
 - [895](decisions/895-explaining-slow-requests.md) A slow request is explained afterwards, from the router's slow calls
+- [800](decisions/800-table-format.md) The tables of the native store
+- [801](decisions/801-merge-policy.md) The merges of the native store
+- [802](decisions/802-converter.md) Converting RocksDB stores without RocksDB
+- [811](decisions/811-store-in-the-simulator.md) The native store in the simulator
+- [822](decisions/822-an-interval-between-wake-ups.md) No interval between the wake-ups of a request thread
+- [823](decisions/823-partial-queries-from-the-cache.md) Answer a Query with a limit or a condition from the item cache
+- [824](decisions/824-the-request-path-beyond-memory.md) What remains in the request path beyond memory
+- [840](decisions/840-one-background-budget.md) One budget for the background work of a process
+- [841](decisions/841-expiry-on-leaders.md) Time to live runs on the leaders
+- [842](decisions/842-backup-calls-to-all-groups.md) A backup's coordinator staggers its calls to the groups
+- [850](decisions/850-resume-tokens.md) A cleanly stopped node proves its disk with a resume token
+- [851](decisions/851-recover-group.md) A lost group is recovered in place
+- [861](decisions/861-placement-by-bytes.md) Placement by bytes
+- [862](decisions/862-close-sequences.md) Close sequences of sort keys
+- [863](decisions/863-warm-throughput.md) Warm throughput
+- [864](decisions/864-spreading-by-demand.md) Spreading by demand: built, and not kept
+- [865](decisions/865-resumable-fill.md) A fill that continues
+- [866](decisions/866-brief-zone-outages.md) A brief zone outage delays no repair
+- [867](decisions/867-the-planner-at-60-terabytes.md) The planner at 60 TB
+- [871](decisions/871-cost-of-an-index.md) The cost of a secondary index
 
 ## Bugs
 
@@ -567,3 +587,6 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [470](bugs/7470-lost-tables-test-lost-one-key-everywhere.md) the test of lost table files could lose one key on every node
 - [472](bugs/7472-pattern-matches-a-hidden-table.md) a table pattern matched another table's index
 - [473](bugs/7473-overlapping-export-keeps-a-deleted-item.md) an overlapping incremental export kept a deleted item
+- [471](bugs/7471-superseded-put-in-a-snapshot-page.md) A snapshot page showed half a transaction after a superseded put
+- [474](bugs/7474-loss-report-has-a-late-time.md) the report of `recover-group` gave a time after the lost writes
+- [475](bugs/7475-loss-report-follows-a-fast-clock.md) the report of `recover-group` gave a time from a fast clock
