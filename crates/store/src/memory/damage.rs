@@ -72,7 +72,7 @@ impl StoreDisk {
 
     /// Destroys the store, and keeps the copy of the checkpoint's metadata. The process must be stopped.
     pub fn lose_engine(&self) {
-        self.directory.list_files().into_iter().flatten().for_each(|name| self.directory.lose_file(name));
+        self.directory.lose_all_files();
     }
 
     /// Makes the running process verify all files. Returns whether it has a damaged table that it has not rewritten.

@@ -265,6 +265,11 @@ impl MemoryDirectory {
         state.record_damage(name);
     }
 
+    /// Replaces the directory with an empty one, so that a loss of power restores no file whose removal was not synced.
+    pub fn lose_all_files(&self) {
+        self.restore_image(&DirectoryImage { copy: self.create_image().copy, ..DirectoryImage::default() });
+    }
+
     /// Destroys the [`MetadataCopy`].
     pub fn lose_metadata_copy(&self) {
         self.0.lock().copy = CopyState::default();

@@ -125,6 +125,18 @@ fn test_lost_store_is_reported_at_each_start_until_a_checkpoint() {
 }
 
 #[test]
+fn test_lost_store_stays_empty_after_a_loss_of_power() {
+    for seed in 0..8 {
+        let store = TestStore::create_aged(seed);
+        let disk = store.disk.copy_machine();
+        disk.get_directory().remove_file(FileName::Table(store.list_table_numbers()[0])).unwrap();
+        disk.lose_engine();
+        disk.lose_power();
+        assert_eq!(open_engine(&disk).take_damaged_ranges(), [DamagedRange::ALL], "seed={seed}");
+    }
+}
+
+#[test]
 fn test_lost_copy_of_the_metadata_is_restored() {
     let store = TestStore::create_aged(6).open_copy(|directory| directory.lose_metadata_copy());
     store.check_contents();
