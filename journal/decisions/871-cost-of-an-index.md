@@ -17,8 +17,8 @@ therefore stand in for the rate in limit. [performance.md](../../docs/reference/
 - **An idle cluster of three one-thread nodes takes 0.06-0.10 cores with an index, and 0.02-0.04 without.** The rounds and the polling of the queues never stop while a feed exists.
 - **A consistent read of a global index takes 47-75 ms at the median.** It needs about four rounds, each with a log entry or a confirmation in every group, and one delivery.
   Its p99 met 150 ms in two runs of six. On a local index the median is 13-15 ms, most of it the wait for the next batch, and the p99 missed 25 ms in both runs.
-- **A backfill of 220 MB took 4.0 s for keys only and 7.9 s for all attributes**, in one run with all three nodes on two shared cores, before the background budget paced it.
-  That is 18 and 9 MB/s for each node, against a target of 30. It took 16 and 45 CPU-seconds for a GB.
+- **A backfill of 220 MB took 3.7 and 4.0 s for keys only, and 5.2 and 6.1 s for all attributes**, before the background budget paced it. That is 18-20 and 12-14 MB/s for each node, against a target of 30.
+  The times include the barrier and the final wait, which weigh on so small a table. It took about 18 and 47 CPU-seconds for a GB. With all nodes on two cores, it took 4.0 and 7.9 s.
 
 ## Not tried
 
