@@ -71,7 +71,8 @@ async fn run_phases(simulation: &Simulation) -> Result<()> {
         simulation.run_phase("gateways", PHASE_TIMEOUT, workloads.check_gateways()).await?;
     }
     let checks = try_join(simulation.check_trees(), simulation.check_replicas(false));
-    simulation.run_phase("inspection", 2 * PHASE_TIMEOUT, checks).await?;
+    let copy_duration = simulation.get_world().estimate_copy_duration();
+    simulation.run_phase("inspection", 2 * PHASE_TIMEOUT + copy_duration, checks).await?;
     let remaining_tasks = async {
         while simulation.get_world().running_check_count > 1 {
             simulation.sleep_for(POLL_INTERVAL).await;

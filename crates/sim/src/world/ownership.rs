@@ -40,6 +40,16 @@ impl World {
         }
         Ok(ownership)
     }
+
+    /// Returns the longest time for which the rate limit can delay the migrations that are in progress.
+    pub fn estimate_copy_duration(&self) -> std::time::Duration {
+        const SLOWDOWN_FACTOR: u64 = 4;
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let leaders = processes.flat_map(Process::iterate_nodes).flat_map(Node::iterate_partition_leaders);
+        let loads = leaders.map(|(_, _, leader)| leader.get_load(MonotonicTime(0)));
+        let size_bytes = loads.filter(|load| load.migration_count > 0).map(|load| load.size_bytes).max().unwrap_or(0);
+        std::time::Duration::from_secs(SLOWDOWN_FACTOR * size_bytes / self.profile.settings.migration_rate)
+    }
 }
 
 impl Ownership {
