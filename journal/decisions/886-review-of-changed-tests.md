@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `test_last_machine_of_a_zone_gets_only_the_replicas_that_fit` | The items may be 33 to 77% of the volume, and not 33 to 42%. | Weaker. The amplification is now measured, so 42% is no longer the rule, but the range admits every factor from 1.1 to 2. The check of 15% free space in each second is unchanged. |
 | `test_follower_recovers_after_the_loss_of_any_one_spill_file` | A new leader reads the files, and the test ends with a write in place of `verify_groups`. | It now reaches its bug, and no longer compares the replicas. |
-| The 20 tests of the API's scanner for time to live | Deleted with that scanner, and replaced by 16 tests of the leaders. | Clocks, stale maps, renewals, elections and growing leaves are covered again. No test of the leaders pauses expiry for saturated storage, or runs a pass across the return of UpdateTimeToLive. [883](883-independent-test-of-indexes.md) checked the latter on real processes. |
+| The 20 tests of the API's scanner for time to live | Deleted with that scanner, and replaced by 16 tests of the leaders. | Clocks, stale maps, renewals, elections and growing leaves are covered again. No test of the leaders pauses expiry for saturated storage. The wait of UpdateTimeToLive and the end of a permit are now tested only separately; [883](883-independent-test-of-indexes.md) checked them together on real processes. |
 | The simulator's reader of consistent index pages | A page has 24 KB, and not 1 MB. | It skips a range that does not fit in one page, so it can check fewer reads. |
 | `test_group_serves_after_a_reboot_while_a_peer_is_down` | It was expected to fail with a power loss, and passes with a clean stop. | A different case. The power loss has its own test, which needs `trust-disk`. |
 | The simulator's archive | A marker may be written again with the same content. | Slightly weaker, as the renewal of markers requires. |
