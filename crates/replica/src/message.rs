@@ -209,7 +209,8 @@ pub(crate) struct StagedCopy {
 pub(crate) struct SnapshotChunk {
     pub transfer_id: u64,
     pub sequence: u64,
-    /// The position after which the sender's log begins. A receiver that has it needs no snapshot.
+    /// The position after which the sender's log begins. A receiver that has it needs no snapshot, and so does not delete
+    /// its store to make room. It is zero if the receiver must keep that store.
     pub log_base: LogPosition,
     /// The state of the sender when it read the chunk. That of the last chunk is the snapshot's.
     pub state: CommittedState,

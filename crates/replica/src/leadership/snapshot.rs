@@ -13,9 +13,9 @@ use coppicedb_protocol::{LogIndex, MonotonicTime};
 
 use super::snapshot_pacer::{SnapshotPacer, charge_chunk};
 use super::store_copy::{CopyChunk, StoreCopy};
-use super::{Leadership, reset_progress};
+use super::{Leadership, Member, reset_progress};
 use crate::context::{Context, LargeSnapshot, NO_RECORD};
-use crate::identity::ReplicaId;
+use crate::identity::{LogPosition, ReplicaId};
 use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
@@ -38,6 +38,8 @@ pub(super) struct SnapshotSender {
     is_repair: bool,
     /// The group has no quorum until `target` has the copy.
     is_urgent: bool,
+    /// `target` has a full disk, but must not delete its store, because another voter has lost keys.
+    must_keep_store: bool,
 }
 
 enum Phase {
@@ -65,6 +67,8 @@ struct Stream {
     ticks_without_progress: u32,
     silent_ticks: u32,
     pause_ticks: u32,
+    /// See [`SnapshotSender::must_keep_store`].
+    must_keep_store: bool,
 }
 
 impl Stream {
@@ -81,6 +85,7 @@ impl Stream {
             ticks_without_progress: 0,
             silent_ticks: 0,
             pause_ticks: 0,
+            must_keep_store: false,
         }
     }
 
@@ -105,7 +110,11 @@ impl Stream {
         let chunk = SnapshotChunk {
             transfer_id,
             sequence,
-            log_base: core.get_log().get_position(core.get_log().get_base_index()),
+            log_base: if self.must_keep_store {
+                LogPosition::default()
+            } else {
+                core.get_log().get_position(core.get_log().get_base_index())
+            },
             state,
             changes,
             entries,
@@ -157,6 +166,7 @@ impl SnapshotSender {
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let mut stream = Box::new(Stream::new(core, context, staged_progress));
         stream.pacer.is_urgent = self.is_urgent;
+        stream.must_keep_store = self.must_keep_store;
         self.resume_index = stream.resumed_progress.as_ref().map(|progress| progress.position.index);
         let competitors = context
             .large_snapshots
@@ -239,11 +249,21 @@ impl Leadership {
         let lacks_quorum = !core.get_configuration().has_quorum(is_working);
         let is_urgent = |target| lacks_quorum && core.get_configuration().is_voter(target);
         let is_repair = working_count < context.cluster.get_placement(core.group_id).len();
+        // Two incomplete voters can commit without the only intact one, which neither of them can then update.
+        let must_keep_store = |target| {
+            let is_being_repaired = |member: &Member| {
+                member.is_live && !member.is_intact && !member.is_full && core.get_configuration().is_voter(member.id)
+            };
+            self.members.iter().any(|member| member.id == target && member.is_full)
+                && self.members.iter().any(is_being_repaired)
+        };
         for sender in &mut self.snapshots {
             sender.is_repair = is_repair;
+            sender.must_keep_store = must_keep_store(sender.target);
             sender.is_urgent = is_urgent(sender.target);
             if let Phase::Streaming(stream) = &mut sender.phase {
                 stream.pacer.is_urgent = sender.is_urgent;
+                stream.must_keep_store = sender.must_keep_store;
             }
         }
         for target in targets {
@@ -256,6 +276,7 @@ impl Leadership {
                     resume_index: None,
                     is_repair,
                     is_urgent: is_urgent(target),
+                    must_keep_store: must_keep_store(target),
                 });
             }
         }
