@@ -30,8 +30,9 @@ Afterwards all nodes, the index, the replicas and a restore must agree.
 | --- | --- |
 | Was killed, paused or cut off, also during migrations and with the controller lost | The report covered all 1,400 to 6,600 lost writes of each run. |
 | Was killed three times during the command; or the lost nodes returned one at a time with their data | The same. |
-| Was a leader that froze and received no packet | The reported time was after most lost writes: bug 474. |
-| Was killed, after one node had run for 3 s with its clock 300 s ahead | The reported time was 300 s in the future: bug 475. |
+| Was a leader that froze and received no packet | The reported time was after most lost writes: [bug 474](../bugs/7474-loss-report-has-a-late-time.md). |
+| Was killed, after one node had run for 3 s with its clock 300 s ahead | The reported time was 300 s in the future: [bug 475](../bugs/7475-loss-report-follows-a-fast-clock.md). |
 
 A plain pause did not show bug 474. The peers' requests for votes wait in the paused process's sockets, so it steps down before it logs anything. Both bugs come from printing a timestamp as if it were the time of a wall clock.
+The report now has no time, and a run with both triggers passes on 094e9340, where its ranges cover all 1,556 lost writes.
 Ownership, the index and the backup were right in every run. A restore or an import in progress at the loss was not tested.
