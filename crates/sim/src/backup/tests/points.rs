@@ -442,9 +442,15 @@ impl BackupCheck {
         Ok(self.fill_disks())
     }
 
+    /// Writes 80 items of 100 KB of random bytes. A full store would compress any others, and the space that a merge
+    /// frees ends the full disk until [`Self::fill_disks`] takes it.
     pub(super) async fn write_ballast(&self, table_id: TableId) -> Result<()> {
+        let mut rng = fastrand::Rng::with_seed(0);
         for hash_key in 0..80 {
-            self.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+            let base64_text: String = (0..100_000 / 3 * 4).map(|_| rng.alphanumeric()).collect();
+            let values = format!(r#"":ballast":{{"B":"{base64_text}"}}"#);
+            let write = ItemAddress::new(table_id, hash_key, 0).build_update("SET ballast = :ballast", &values, None);
+            self.simulation.write_item(write).await?;
         }
         Ok(())
     }
