@@ -293,6 +293,12 @@ the commit at which it was written, and a later one on the same subject can repl
 - [866](decisions/866-brief-zone-outages.md) A brief zone outage delays no repair
 - [867](decisions/867-the-planner-at-60-terabytes.md) The planner at 60 TB
 - [871](decisions/871-cost-of-an-index.md) The cost of a secondary index
+- [852](decisions/852-keep-a-store-during-a-repair.md) A full follower keeps its store while another voter is being repaired
+- [868](decisions/868-slow-migrations-in-the-simulator.md) Slow migrations in the simulator
+- [883](decisions/883-independent-test-of-indexes.md) An independent test of indexes and time to live
+- [884](decisions/884-independent-test-of-catch-up-and-recovery.md) An independent test of catch-up, disk proofs and the recovery of groups
+- [885](decisions/885-independent-test-of-permissions-imports-and-load.md) An independent test of permissions, imports, the converter and the guarantees under load
+- [886](decisions/886-review-of-changed-tests.md) A review of the tests that changed after af61ea65
 
 ## Bugs
 

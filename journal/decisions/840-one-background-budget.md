@@ -69,3 +69,9 @@ A running backup's effect on the p99 was below the noise of these runs, in both 
 
 Checkpoints and merges charge the budget, and keep the rates that follow the log. Slowing them while the foreground is delayed was written and not measured. Near the peak the foreground is always delayed, so it would mostly
 add sorted runs to every read. The rule that gives them half of the disk's time also stays, because the signal does not see the disk, and so does the limit for the catch-up from a leader's log.
+
+## The small pages were removed
+
+The client test `test_batches_of_the_largest_size` found that the budget also applies just after a lone client's own requests. Its Scan got pages of 3, 1, 1, ... items instead of 3, 3, 3, ..., on an otherwise idle cluster.
+Pages of 1 MB are released behaviour, so the gateway no longer shortens a page. Commit d9fcd9dd has the shortening. The Scan figures above were measured with it, and must be measured again.
+The better remedy is probably to encode a page in several steps, which clients cannot observe.

@@ -21,8 +21,6 @@ use std::time::Duration;
 
 /// A response is held for at most this long.
 const MAX_PAUSE: Duration = Duration::from_millis(500);
-/// The size of the later pages of a Scan beside the foreground. A gateway encodes a page in one step.
-const SMALL_PAGE_BYTES: u32 = 192 << 10;
 /// The timers of an idle thread are late by up to this much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -112,15 +110,6 @@ impl ShardBudget {
         };
         let table = key.and_then(|key| map.tables.get(&TableId::from_key(key)));
         self.observation.request_count += u32::from(table.is_some_and(|table| !table.get_kind().is_backup_state()));
-    }
-
-    /// Makes a page of a client's Scan small while the budget applies. The first page keeps its size, since an application
-    /// can rely on one page for a small table.
-    pub fn limit_page(&self, scan: &mut ScanRequest, now: MonotonicTime) {
-        let is_later_page = scan.range.start.len() > POSITION_BYTES && !is_query(scan);
-        if is_later_page && self.budget.get_statistics(now.into()).share.is_some() {
-            scan.max_size_bytes = scan.max_size_bytes.min(SMALL_PAGE_BYTES);
-        }
     }
 
     /// Charges the leader for the request of `step`, which has `result`.

@@ -445,10 +445,6 @@ impl Node {
                 ClientRequest::FindWrites { table_name, calls } => {
                     self.start_lookup(LookupOwner::Query { token, calls, deadline }, table_name.into());
                 }
-                ClientRequest::Scan(mut scan, try_number) => {
-                    self.peers.budget.limit_page(&mut scan, self.now);
-                    self.route_request(token, ClientRequest::Scan(scan, try_number), deadline);
-                }
                 ClientRequest::Job(request) => self.start_job_request(token, *request, deadline),
                 request => self.route_request(token, request, deadline),
             }
