@@ -96,12 +96,12 @@ fn test_queries_and_single_writes_are_never_charged() {
 }
 
 #[test]
-fn test_only_the_later_pages_of_a_scan_are_small_and_only_beside_the_foreground() {
+fn test_pages_of_a_scan_keep_their_size_beside_the_foreground() {
     let (mut cluster, table, [_, gateway, _]) = create_cluster();
     let whole_range = table.0.id.get_range();
     let first_key = (0..ITEM_COUNT).map(|id| table.build_key(id)).min().unwrap();
     let later_range = KeyRange { start: first_key, ..whole_range.clone() };
-    for (read_count, range, expected_count) in [(0, &later_range, 20), (20, &whole_range, 20), (20, &later_range, 4)] {
+    for (read_count, range) in [(0, &later_range), (20, &whole_range), (20, &later_range)] {
         for _ in 0..read_count {
             table.read_items(&mut cluster, gateway, 0..1);
             cluster.advance_time(Duration::from_millis(5));
@@ -109,6 +109,6 @@ fn test_only_the_later_pages_of_a_scan_are_small_and_only_beside_the_foreground(
         let scan = ScanRequest { max_size_bytes: 1 << 20, ..create_page_request(range.clone()) };
         let result = cluster.execute_request(gateway, ClientRequest::Scan(scan, 1));
         let Ok(ClientResponse::Page(page)) = result else { panic!("result={result:?}") };
-        assert_eq!((page.items.len(), page.is_limit_reached), (expected_count, expected_count < 20));
+        assert_eq!((page.items.len(), page.is_limit_reached), (20, false));
     }
 }
