@@ -67,3 +67,14 @@ Two pairs of runs one after the other, with 768 new connections, had 25% and 14%
 Three alternating runs of 3 s for each client count gave 43, 53 and 81 thousand reads/s within the p99 limit, against 174, 122 and 97 for PostgreSQL. A read took 47-64 us of CPU, against 34-58.
 The machine was overloaded by other work, and the nodes got only 2.5-4.4 of their six cores, so these runs neither confirm nor replace the earlier ratios. They show that the ratio can be below 1 on a busy machine.
 A run on an idle one is still needed, and it should include 7d50ad21.
+
+## The rate in limit at ten times the memory
+
+`rate_in_limit.py` ran alternately on 7d50ad21 and dee96d31, with 512 MiB of memory and 5,120 MiB of data, on a 32-core AMD EPYC virtual machine. Rates are requests/s for each core.
+
+| Commit | Rate in limit | Closed-loop peak |
+| --- | --- | --- |
+| 7d50ad21 | 1,290; no rate in limit; 830 | 4,304; 3,377; 3,325 |
+| dee96d31 | 2,301; 1,738; a timeout after 480 s, of unknown cause | 4,182; 3,480; unknown |
+
+The target of 4,200 is missed. The peak did not change, and the runs vary too much to establish a factor of two in the rate in limit.
