@@ -5,6 +5,7 @@ use crate::process::{count_cores, get_memory_limit_bytes};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, builder::BoolishValueParser, value_parser};
 use coppicedb_protocol::{ClusterSettings, PeerAddress};
+use coppicedb_rocksdb::{Compression, TableIo, TableSettings};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -99,6 +100,9 @@ pub struct SharedOptions {
     /// Bytes per second that the migrations from one group copy; read when the cluster is bootstrapped [default: 32MB]
     #[arg(long, env = "COPPICE_MIGRATION_RATE", value_name = "SIZE", value_parser = parse_size)]
     pub migration_rate: Option<u64>,
+    /// When stored data is compressed; a change applies to data as it is rewritten [default: auto]
+    #[arg(long, env = "COPPICE_COMPRESSION", value_name = "WHEN", ignore_case = true)]
+    pub compression: Option<CompressionMode>,
     /// Directory on tmpfs for the restart marker [default: a private directory in /dev/shm]
     #[arg(long, env = "COPPICE_RUNTIME_DIR", value_name = "DIR")]
     pub runtime_dir: Option<PathBuf>,
@@ -146,7 +150,27 @@ pub enum ResumeTokenMode {
     Never,
 }
 
+#[derive(Clone, Copy, Debug, Default, ValueEnum)]
+pub enum CompressionMode {
+    /// While the data takes more disk space than is free
+    #[default]
+    Auto,
+    /// On any disk, at some cost in CPU time
+    Always,
+    /// Not even on a full disk
+    Never,
+}
+
 impl SharedOptions {
+    pub fn get_table_settings(&self) -> TableSettings {
+        let compression = match self.compression.unwrap_or_default() {
+            CompressionMode::Auto => Compression::WhenHalfFull,
+            CompressionMode::Always => Compression::Always,
+            CompressionMode::Never => Compression::Never,
+        };
+        TableSettings { io: if self.direct_io { TableIo::Direct } else { TableIo::Buffered }, compression }
+    }
+
     pub fn get_runtime_directory(&self) -> PathBuf {
         self.runtime_dir.clone().unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory)
     }
@@ -200,6 +224,9 @@ impl SharedOptions {
         }
         if let Some(threshold) = self.slow_request_threshold {
             arguments.extend(["--slow-request-threshold".into(), humantime::format_duration(threshold).to_string()]);
+        }
+        if let Some(mode) = self.compression.and_then(|mode| mode.to_possible_value()) {
+            arguments.extend(["--compression".into(), mode.get_name().into()]);
         }
         if self.trust_clock {
             arguments.push("--trust-clock".into());
@@ -409,6 +436,14 @@ mod tests {
         let error = resolve_addresses("--memory 255MB").map(drop).unwrap_err();
         assert!(error.to_string().contains("at least 256MB"), "error={error}");
         resolve_addresses("--memory 256MB").unwrap();
+    }
+
+    #[test]
+    fn test_compression_reaches_the_store_and_the_nodes_of_a_cluster() {
+        let command = Command::try_parse_from("coppice node --data-dir data --compression Always".split(' ')).unwrap();
+        let Command::Node(options) = command else { unreachable!("the arguments select `node`") };
+        assert_eq!(options.shared.get_table_settings().compression, Compression::Always);
+        assert!(options.shared.build_arguments(3).unwrap().join(" ").contains("--compression always"));
     }
 
     #[test]

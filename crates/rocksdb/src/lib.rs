@@ -36,6 +36,7 @@ use std::sync::Arc;
 pub use budget::DiskBudget;
 pub use coppicedb_converter::KEPT_DIRECTORY_NAME;
 use coppicedb_storage::{Disk, Engine, OpenError, StorageConfig, StorageError};
+pub use coppicedb_store::Compression;
 pub use engine_kind::EngineKind;
 pub use marker::get_default_runtime_directory;
 pub use native::convert_stores;
@@ -66,6 +67,21 @@ pub enum TableIo {
     Direct,
 }
 
+/// The operator's choices for table files.
+#[derive(Clone, Copy, Debug)]
+pub struct TableSettings {
+    /// See [`TableIo`].
+    pub io: TableIo,
+    /// See [`Compression`].
+    pub compression: Compression,
+}
+
+impl From<TableIo> for TableSettings {
+    fn from(io: TableIo) -> Self {
+        Self { io, compression: Compression::default() }
+    }
+}
+
 /// Calls [`open_disk_with_engine`] for RocksDB.
 pub fn open_disk(
     data_directory: &Path,
@@ -88,9 +104,10 @@ pub fn open_disk_with_engine(
     data_directory: &Path,
     runtime_directory: &Path,
     memory_budget_bytes: u64,
-    table_io: TableIo,
+    settings: impl Into<TableSettings>,
     budget: Arc<DiskBudget>,
 ) -> Result<Disk, OpenError> {
+    let settings: TableSettings = settings.into();
     let describe_error =
         |error| OpenError::Io(format!("cannot use data_directory={}: {error}", data_directory.display()));
     let data_directory = std::path::absolute(data_directory).map_err(describe_error)?;
@@ -113,7 +130,7 @@ pub fn open_disk_with_engine(
             metadata_copy,
             manifest_source,
             config.clone(),
-            table_io,
+            settings.io,
             Arc::clone(&budget),
             Arc::clone(&lock),
         )
@@ -128,7 +145,7 @@ pub fn open_disk_with_engine(
         EngineKind::Native => {
             native::convert_shards(&[(&data_directory, &lock)], memory_budget_bytes)?;
             let open_store =
-                || native::open_engine(&data_directory, memory_budget_bytes, &config, table_io, &budget, &lock);
+                || native::open_engine(&data_directory, memory_budget_bytes, &config, settings, &budget, &lock);
             Arc::new(start_reserve::open_with_reserve(&data_directory, &budget, open_store)?)
         }
     };

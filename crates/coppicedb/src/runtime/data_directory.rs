@@ -7,8 +7,8 @@ use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{
-    DiskBudget, EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME, TableIo,
-    can_replace_store, find_recorded_damage,
+    DiskBudget, EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME,
+    TableSettings, can_replace_store, find_recorded_damage,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::sync::Arc;
@@ -21,7 +21,7 @@ pub fn open_storage(
     data_directory: &Path,
     runtime_directory: &Path,
     memory_bytes: u64,
-    (engine_kind, table_io): (EngineKind, TableIo),
+    (engine_kind, settings): (EngineKind, TableSettings),
     budget: &Arc<DiskBudget>,
 ) -> Result<Opened> {
     // RocksDB's compaction threads inherit the priority of the thread that opens it.
@@ -33,7 +33,7 @@ pub fn open_storage(
                 data_directory,
                 runtime_directory,
                 memory_bytes,
-                table_io,
+                settings,
                 Arc::clone(budget),
             )
         };

@@ -57,7 +57,7 @@ use coppicedb_api::ServerConfig;
 use coppicedb_budget::Budget;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_rocksdb::{DiskBudget, EngineKind, TableIo};
+use coppicedb_rocksdb::{DiskBudget, EngineKind};
 use coppicedb_rpc::{ClusterKey, PeerAcceptor};
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
@@ -234,10 +234,10 @@ fn open_storages(
 ) -> Result<Vec<Opened>> {
     let engine_kind = if options.shared.native_store { EngineKind::Native } else { EngineKind::RocksDb };
     let runtime_directory = options.shared.get_runtime_directory();
-    let table_io = if options.shared.direct_io { TableIo::Direct } else { TableIo::Buffered };
+    let settings = options.shared.get_table_settings();
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
-        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, (engine_kind, table_io), budget)
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, (engine_kind, settings), budget)
     };
     if engine_kind == EngineKind::Native {
         let directories = Vec::from_iter((0..shard_count).map(|index| get_shard_directory(&options.data_dir, index)));

@@ -17,7 +17,7 @@ use crate::metadata_copy::MetadataCopy;
 use crate::options::compute_block_cache_bytes;
 use crate::overlay::is_overlay;
 use crate::tables::{TableDirectory, TableFiles};
-use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, create_durable_directory};
+use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, TableSettings, create_durable_directory};
 
 /// The entry of a store directory that holds the native store's files.
 pub(crate) const TABLES_DIRECTORY_NAME: &str = "tables";
@@ -32,7 +32,7 @@ pub(crate) fn open_engine(
     data_directory: &Path,
     memory_budget_bytes: u64,
     config: &StorageConfig,
-    table_io: TableIo,
+    TableSettings { io: table_io, compression }: TableSettings,
     budget: &Arc<DiskBudget>,
     lock: &Arc<DirectoryLock>,
 ) -> Result<StoreEngine, OpenError> {
@@ -48,7 +48,8 @@ pub(crate) fn open_engine(
         lost_key_bytes: config.write_buffer_bytes.clamp(8 * MIB, 32 * MIB),
     };
     let metadata_copy = Box::new(MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)));
-    let stores = StoreSet::open(directory.clone(), metadata_copy, StoreConfig::default(), memory_limits)
+    let store_config = StoreConfig { compression, ..StoreConfig::default() };
+    let stores = StoreSet::open(directory.clone(), metadata_copy, store_config, memory_limits)
         .map_err(|error| name_directory(error, &path))?;
     directory.finish_start();
     let mut scrubber = Scrubber::new(Arc::clone(&stores));
