@@ -109,6 +109,12 @@ pub struct BenchArguments {
     /// The size of all inventories, such as 10GB, instead of --players.
     #[arg(long, env = "COPPICE_BENCH_SIZE", conflicts_with = "players", value_parser = parse_byte_size)]
     pub size: Option<u64>,
+    /// The most popular players, whose slots all threads share. One thread has all slots of any other player.
+    #[arg(long, env = "COPPICE_BENCH_SHARED_PLAYERS", default_value_t = 100_000)]
+    pub shared_players: u32,
+    /// The create phase spreads the tables for this many item writes per second, with WarmThroughput.
+    #[arg(long, env = "COPPICE_BENCH_WARM_WRITE_RATE", value_parser = value_parser!(u64).range(1..=1_000_000_000))]
+    pub warm_write_rate: Option<u64>,
     /// A variation of the workload.
     #[arg(long, env = "COPPICE_BENCH_VARIANT")]
     pub variant: Option<Variant>,

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 
 use super::{Bench, Progress};
 use crate::arguments::{BenchArguments, Phase, Workload};
@@ -16,14 +17,19 @@ use crate::schedule::get_unix_time;
 use crate::threads::{run_on_threads, run_task};
 
 const DEFAULT_PLAYER_COUNT: u32 = 2000;
-const MIN_SLOTS_PER_SHARD: u64 = 64;
-/// Batches in flight in one process, unless `--concurrency` is lower.
+const MIN_SLOTS_PER_SHARD: usize = 64;
+/// Batches in flight in one process, unless it only fills or `--concurrency` is lower.
 const FILL_CONCURRENCY: u32 = 16;
 
 fn get_requested_player_count(arguments: &BenchArguments) -> Option<u32> {
     let count_players =
         |size: u64| size.div_ceil(MEAN_ITEM_BYTES * u64::from(SLOTS_PER_PLAYER)).clamp(2, 1_000_000_000);
     arguments.players.or(arguments.size.map(|size| count_players(size) as u32))
+}
+
+fn get_fill_concurrency(arguments: &BenchArguments) -> u32 {
+    let own_concurrency = arguments.concurrency.filter(|_| !arguments.phases.contains(&Phase::Run));
+    own_concurrency.unwrap_or(FILL_CONCURRENCY.min(arguments.get_concurrency()))
 }
 
 /// Checks that the stored population suits the flags.
@@ -38,8 +44,10 @@ fn check_population(arguments: &BenchArguments, population: &Population) -> Resu
     );
     let slot_count = population.get_slot_count();
     let shard_count = arguments.get_shard_count();
+    let last_shard = Shard { index: shard_count - 1, count: shard_count };
     ensure!(
-        arguments.workload == Workload::HotItem || slot_count >= MIN_SLOTS_PER_SHARD * u64::from(shard_count),
+        arguments.workload == Workload::HotItem
+            || population.count_shard_slots(last_shard, *player_count) >= MIN_SLOTS_PER_SHARD,
         "players={player_count} have slot_count={slot_count}, but each of the {shard_count} generator threads needs \
          {MIN_SLOTS_PER_SHARD}; use more --players or fewer --threads"
     );
@@ -67,11 +75,16 @@ impl Bench<'_> {
                 tables: arguments.get_table_names(),
                 player_count: get_requested_player_count(arguments).unwrap_or(DEFAULT_PLAYER_COUNT),
                 slots_per_player: if arguments.workload == Workload::HotItem { 0 } else { SLOTS_PER_PLAYER },
+                max_shared_player_count: Some(arguments.shared_players),
                 has_new_keys: false,
             };
             check_population(arguments, &population)?;
             for table in &population.tables {
                 client.create_table(table).await?;
+            }
+            if let Some(write_rate) = arguments.warm_write_rate {
+                let table_rate = write_rate.div_ceil(population.tables.len() as u64);
+                try_join_all(population.tables.iter().map(|table| client.warm_table(table, table_rate))).await?;
             }
             create_manifest(&client, &population).await
         })
@@ -95,7 +108,7 @@ impl Bench<'_> {
         run_task(async || record_fill(&Client::new(context), table, false).await)?;
         let shards: Vec<Shard> = self.take_shards().into_iter().map(|(shard, _)| shard).collect();
         let total_item_count =
-            shards.iter().map(|shard| shard.count_slots_before(population.get_slot_count()) as u64).sum();
+            shards.iter().map(|&shard| population.count_shard_slots(shard, population.player_count) as u64).sum();
         let item_count = AtomicU64::new(0);
         let fill_shard = async |shard: Shard| {
             let client = Client::new(context);
@@ -115,7 +128,7 @@ impl Bench<'_> {
             }
             writer.clear_digest(&client, &inventory, false).await?;
             let traffic = GameTraffic::for_fill(context, inventory);
-            let concurrency = FILL_CONCURRENCY.min(arguments.get_concurrency()).div_ceil(arguments.get_thread_count());
+            let concurrency = get_fill_concurrency(arguments).div_ceil(arguments.get_thread_count());
             traffic
                 .fill_slots_resumably(&mut writer, concurrency, |count| {
                     _ = item_count.fetch_add(count, Ordering::Relaxed)

@@ -67,18 +67,30 @@ impl Client {
         {
             return Err(error.context(format!("cannot create table={table}")));
         }
-        let deadline = Instant::now() + self.context.arguments.setup_timeout;
-        loop {
-            let status = &self.describe_table(table).await?["TableStatus"];
-            if status == "ACTIVE" {
-                break;
-            }
-            ensure!(Instant::now() < deadline, "table={table} still has status={status} after --setup-timeout");
-            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
-        }
+        self.wait_until_active(table, "/TableStatus").await?;
         match index {
             Some(index) => self.add_index(table, index).await,
             None => Ok(()),
+        }
+    }
+
+    /// Sets the WarmThroughput of `table`, and waits until the table is spread.
+    pub async fn warm_table(&self, table: &str, write_rate: u64) -> Result<()> {
+        let request = json!({"TableName": table, "WarmThroughput": {"WriteUnitsPerSecond": write_rate}});
+        self.call_with_json("UpdateTable", &request).await.with_context(|| format!("cannot spread table={table}"))?;
+        self.wait_until_active(table, "/WarmThroughput/Status").await
+    }
+
+    /// `field` is a JSON pointer into the description of `table`.
+    async fn wait_until_active(&self, table: &str, field: &str) -> Result<()> {
+        let deadline = Instant::now() + self.context.arguments.setup_timeout;
+        loop {
+            let status = self.describe_table(table).await?.pointer(field).cloned().unwrap_or_default();
+            if status == "ACTIVE" {
+                return Ok(());
+            }
+            ensure!(Instant::now() < deadline, "table={table} still has {field}={status} after --setup-timeout");
+            tokio::time::sleep(TABLE_POLL_INTERVAL).await;
         }
     }
 

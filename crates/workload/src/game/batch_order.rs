@@ -18,7 +18,11 @@ pub(super) fn order_batches(
     get_key: impl Fn(usize) -> Key,
 ) -> Vec<usize> {
     let mut indexes: Vec<usize> = (0..key_count).collect();
-    indexes.sort_by_cached_key(|&index| compute_position(population, get_key(index)));
+    // The exclusive players come first, so that a batch of 25 slots never spans two of them.
+    indexes.sort_by_cached_key(|&index| {
+        let key = get_key(index);
+        (key.slot_number.is_none() || !population.is_exclusive(key.holder), compute_position(population, key))
+    });
     let mut batches: Vec<&[usize]> = indexes.chunks(batch_size).collect();
     fastrand::Rng::with_seed(seed.into()).shuffle(&mut batches[..key_count / batch_size]);
     batches.concat()

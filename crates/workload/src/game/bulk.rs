@@ -15,7 +15,7 @@ use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::population::{Population, Shard};
 use super::query::InventoryQuery;
-use super::record::{Record, append_new_account, decode_slot};
+use super::record::{Record, SlotState, append_new_account, decode_slot};
 use super::request::{append_batch, append_batch_put};
 use super::writes::is_batch_complete;
 use crate::client::{Client, Exchange};
@@ -23,7 +23,8 @@ use crate::client::{Client, Exchange};
 const KEYS_PER_READ: usize = 100;
 const ITEMS_PER_WRITE: usize = 25;
 const CONCURRENT_BATCH_COUNT: usize = 4;
-pub(super) const CONCURRENT_QUERY_COUNT: usize = 32;
+const CONCURRENT_SLOT_QUERY_COUNT: usize = 32;
+pub(super) const CONCURRENT_INVENTORY_QUERY_COUNT: usize = 16;
 const UNPROCESSED_BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
@@ -93,16 +94,19 @@ pub(super) async fn read_all_records(
 pub(super) async fn read_inventory(client: &Client, inventory: Inventory) -> Result<Inventory> {
     let population = inventory.population.clone();
     let slot_count = inventory.get_slot_count();
+    let shared_slot_count = population.count_shard_slots(inventory.shard, population.count_shared_players());
+    let slot_indexes: Vec<usize> = (0..shared_slot_count).chain(inventory.player_slot_count..slot_count).collect();
     let inventory = RefCell::new(inventory);
-    let get_key = |slot_index| inventory.borrow().get_key(slot_index);
-    read_all_records(client, &population, slot_count, get_key, |slot_index, key, record| {
-        inventory.borrow_mut().set_state(slot_index, decode_slot(key, record)?);
+    let get_key = |index: usize| inventory.borrow().get_key(slot_indexes[index]);
+    read_all_records(client, &population, slot_indexes.len(), get_key, |index, key, record| {
+        inventory.borrow_mut().set_state(slot_indexes[index], decode_slot(key, record)?);
         Ok(())
     })
     .await?;
     if population.has_new_keys {
-        find_new_keys(client, &population, &inventory).await?;
+        find_new_keys(client, &population, &inventory, shared_slot_count).await?;
     }
+    read_exclusive_players(client, &population, &inventory).await?;
     let inventory = inventory.into_inner();
     let mut items: Vec<(u64, usize)> =
         (0..slot_count).map(|index| (inventory.get_state(index).item_id, index)).collect();
@@ -118,8 +122,47 @@ pub(super) async fn read_inventory(client: &Client, inventory: Inventory) -> Res
     Ok(inventory)
 }
 
-/// Reads the slots that have no item under their key without a suffix.
-async fn find_new_keys(client: &Client, population: &Population, inventory: &RefCell<Inventory>) -> Result<()> {
+/// Returns the items of `player`, and reports each slot that has two.
+pub(super) async fn read_player_items(
+    client: &Client,
+    population: &Population,
+    player: u32,
+) -> Result<Vec<(Key, SlotState)>> {
+    let items = InventoryQuery::for_holder(population, Holder::Player(player)).read_items(client).await?;
+    for [(key, _), (next_key, _)] in items.array_windows() {
+        if key.slot_number == next_key.slot_number {
+            client.context.report_violation(format!("extra item: one slot has both {key:?} and {next_key:?}"));
+        }
+    }
+    Ok(items)
+}
+
+async fn read_exclusive_players(
+    client: &Client,
+    population: &Population,
+    inventory: &RefCell<Inventory>,
+) -> Result<()> {
+    let read_player = async |player: u32| {
+        let first_slot_index = inventory.borrow().get_player_slots(player).start;
+        for (key, state) in read_player_items(client, population, player).await? {
+            let slot_number = key.slot_number.expect("a Query lists only slots as items");
+            inventory.borrow_mut().set_state(first_slot_index + slot_number as usize, state);
+        }
+        Ok(())
+    };
+    let shared_count = population.count_shared_players();
+    let indexes = inventory.borrow().shard.list_members(population.player_count - shared_count);
+    let players = stream::iter(indexes.map(|index| shared_count + index));
+    players.map(read_player).buffer_unordered(CONCURRENT_INVENTORY_QUERY_COUNT).try_collect().await
+}
+
+/// Reads those of the first `slot_count` slots that have no item under their key without a suffix.
+async fn find_new_keys(
+    client: &Client,
+    population: &Population,
+    inventory: &RefCell<Inventory>,
+    slot_count: usize,
+) -> Result<()> {
     let query_slot = async |slot_index: usize| {
         let key = inventory.borrow().get_key(slot_index);
         if let Some(&(_, state)) = InventoryQuery::for_slot(population, key).read_items(client).await?.first() {
@@ -127,9 +170,8 @@ async fn find_new_keys(client: &Client, population: &Population, inventory: &Ref
         }
         Ok(())
     };
-    let slot_count = inventory.borrow().player_slot_count;
     let empty_slots = (0..slot_count).filter(|&slot_index| inventory.borrow().get_state(slot_index).is_empty());
-    stream::iter(empty_slots).map(query_slot).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
+    stream::iter(empty_slots).map(query_slot).buffer_unordered(CONCURRENT_SLOT_QUERY_COUNT).try_collect().await
 }
 
 /// Writes the accounts of `shard` with their initial balances.
@@ -149,6 +191,9 @@ pub(crate) async fn create_accounts(client: &Client, population: &Population, sh
         }
     };
     let holders: Vec<Holder> = population.list_accounts(shard).collect();
+    let get_key = |index: usize| Key::for_account(holders[index]);
+    let indexes = order_batches(population, holders.len(), ITEMS_PER_WRITE, shard.index, get_key);
+    let holders: Vec<Holder> = indexes.into_iter().map(|index| holders[index]).collect();
     let batches = stream::iter(holders.chunks(ITEMS_PER_WRITE));
     batches.map(write_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
 }

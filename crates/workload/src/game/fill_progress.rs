@@ -18,7 +18,7 @@ pub(crate) struct FillProgress {
 }
 
 pub(super) fn compute_fill_item_id(inventory: &Inventory, slot_index: usize) -> u64 {
-    xxh3_64(&inventory.shard.get_position(slot_index).to_le_bytes()).max(1)
+    xxh3_64(&inventory.population.get_slot_position(inventory.shard, slot_index).to_le_bytes()).max(1)
 }
 
 /// Returns the indexes of the players' slots in the order in which a fill writes them.

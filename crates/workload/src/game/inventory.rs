@@ -73,7 +73,7 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// Creates an inventory whose slots are all empty.
     pub fn new(population: &Arc<Population>, shard: Shard) -> Self {
-        let player_slot_count = shard.count_slots_before(population.get_slot_count());
+        let player_slot_count = population.count_shard_slots(shard, population.player_count);
         let slots = vec![Slot { last_empty_version: Some(0), ..Slot::default() }; player_slot_count];
         Self { population: population.clone(), shard, viral_keys: ViralKeys::default(), player_slot_count, slots }
     }
@@ -95,7 +95,10 @@ impl Inventory {
     pub fn get_key(&self, slot_index: usize) -> Key {
         let Some(viral_index) = slot_index.checked_sub(self.player_slot_count) else {
             let suffix = self.slots[slot_index].state.key_suffix;
-            return Key { suffix, ..self.population.get_slot_key(self.shard.get_position(slot_index)) };
+            return Key {
+                suffix,
+                ..self.population.get_slot_key(self.population.get_slot_position(self.shard, slot_index))
+            };
         };
         let position = self.shard.get_position(viral_index);
         // Reversing the bits spreads consecutive positions evenly over the sort keys.
@@ -104,8 +107,7 @@ impl Inventory {
     }
 
     pub fn get_player_slots(&self, player: u32) -> Range<usize> {
-        let positions = self.population.get_player_positions(player);
-        self.shard.count_slots_before(positions.start)..self.shard.count_slots_before(positions.end)
+        self.population.count_shard_slots(self.shard, player)..self.population.count_shard_slots(self.shard, player + 1)
     }
 
     pub fn get_state(&self, slot_index: usize) -> SlotState {
@@ -237,6 +239,34 @@ mod tests {
             }
         }
         assert_eq!(keys.len(), 9 * 75);
+    }
+
+    #[test]
+    fn test_shards_partition_shared_and_exclusive_players() {
+        let mut population = Population { player_count: 45, slots_per_player: 75, ..Population::default() };
+        population.max_shared_player_count = Some(9);
+        let population = Arc::new(population);
+        let mut keys = rustc_hash::FxHashSet::default();
+        for shard in (0..7).map(|index| Shard { index, count: 7 }) {
+            let inventory = Inventory::new(&population, shard);
+            for player in 0..45 {
+                let slots = inventory.get_player_slots(player);
+                let expected_counts = if player < 9 { [10, 11] } else { [0, 75] };
+                assert!(expected_counts.contains(&slots.len()), "player={player}, slots={slots:?}");
+                for slot_index in slots {
+                    let key = inventory.get_key(slot_index);
+                    assert!(key.holder == Holder::Player(player) && keys.insert(key), "key={key:?}");
+                }
+            }
+            // Each slot is sampled in place of one slot of every shard, except in the two incomplete rounds.
+            let mut sample_counts = vec![0; inventory.get_slot_count() + 75];
+            for position in 0..population.get_slot_count() {
+                sample_counts[population.find_nearest_slot(shard, position)] += 1;
+            }
+            let uneven_count = sample_counts[..inventory.get_slot_count()].iter().filter(|&&count| count != 7).count();
+            assert!(uneven_count <= 76, "shard={shard:?}, uneven_count={uneven_count}");
+        }
+        assert_eq!(keys.len(), 45 * 75);
     }
 
     #[test]

@@ -156,7 +156,8 @@ impl Planner {
     pub fn sample_slot(&mut self) -> usize {
         let player = self.sample_player();
         let position = self.rng.u64(self.inventory.population.get_player_positions(player));
-        ((position / u64::from(self.inventory.shard.count)) as usize).min(self.inventory.player_slot_count - 1)
+        let Inventory { population, shard, player_slot_count, .. } = &self.inventory;
+        population.find_nearest_slot(*shard, position).min(player_slot_count - 1)
     }
 
     /// Plans `action` and marks its slots as pending. Returns `None` if too few slots are available.

@@ -1,8 +1,11 @@
 //! The players, their tables, and the division of their inventory slots among the generator threads.
 //!
 //! Invariant: each slot belongs to exactly one shard, and only that shard's thread writes it. Slots are dealt
-//! round-robin in order of popularity, so every shard sees the same skew and every popular player is served by many
-//! shards.
+//! round-robin in order of popularity, so every shard sees the same skew.
+//!
+//! The slots of the most popular players, the *shared* ones, are dealt singly, so that many shards serve each of them.
+//! The other players are *exclusive*, and are dealt whole. One Query then verifies 75 slots of a shard, which would
+//! otherwise cost 75 disk reads on as many leaders.
 
 use std::ops::Range;
 
@@ -47,6 +50,8 @@ pub(crate) struct Population {
     pub player_count: u32,
     /// Zero for a population with wallets only.
     pub slots_per_player: u32,
+    /// The number of shared players. Earlier generator versions stored none, and shared all.
+    pub max_shared_player_count: Option<u32>,
     /// Whether a run of `new-keys` has started, so that sort keys may have a suffix. The manifest stores it separately.
     #[serde(skip)]
     pub has_new_keys: bool,
@@ -78,6 +83,49 @@ impl Population {
     pub fn get_player_positions(&self, player: u32) -> Range<u64> {
         let slots_per_player = u64::from(self.slots_per_player);
         u64::from(player) * slots_per_player..(u64::from(player) + 1) * slots_per_player
+    }
+
+    pub fn count_shared_players(&self) -> u32 {
+        self.max_shared_player_count.unwrap_or(u32::MAX).min(self.player_count)
+    }
+
+    pub fn is_exclusive(&self, holder: Holder) -> bool {
+        holder.get_player().is_some_and(|player| player >= self.count_shared_players())
+    }
+
+    /// Returns how many of `shard`'s slots belong to the players in `0..player_count`.
+    pub fn count_shard_slots(&self, shard: Shard, player_count: u32) -> usize {
+        let shared_count = self.count_shared_players().min(player_count);
+        shard.count_slots_before(self.get_player_positions(shared_count).start)
+            + shard.count_slots_before((player_count - shared_count).into()) * self.slots_per_player as usize
+    }
+
+    /// Returns the position, among the slots of all players, of `shard`'s slot at `slot_index`.
+    pub fn get_slot_position(&self, shard: Shard, slot_index: usize) -> u64 {
+        let shared_count = self.count_shared_players();
+        let Some(index) = slot_index.checked_sub(self.count_shard_slots(shard, shared_count)) else {
+            return shard.get_position(slot_index);
+        };
+        let slots_per_player = self.slots_per_player as usize;
+        let player = shared_count + shard.get_position(index / slots_per_player) as u32;
+        self.get_player_positions(player).start + (index % slots_per_player) as u64
+    }
+
+    /// Returns `player`, or for an exclusive one the player of `shard` that was dealt in the same round, if any.
+    pub fn find_nearest_player(&self, shard: Shard, player: u32) -> u32 {
+        let Some(index) = player.checked_sub(self.count_shared_players()) else { return player };
+        Some(player - index % shard.count + shard.index).filter(|&own| own < self.player_count).unwrap_or(player)
+    }
+
+    /// Returns the index of `shard`'s slot that was dealt in the same round as the slot at `position`. It exceeds the
+    /// shard's last index if the last round ended before this shard.
+    pub fn find_nearest_slot(&self, shard: Shard, position: u64) -> usize {
+        let slots_per_player = u64::from(self.slots_per_player);
+        let player = (position / slots_per_player) as u32;
+        if player < self.count_shared_players() {
+            return (position / u64::from(shard.count)) as usize;
+        }
+        self.count_shard_slots(shard, self.find_nearest_player(shard, player)) + (position % slots_per_player) as usize
     }
 
     pub fn get_guild(&self, player: u32) -> Holder {

@@ -89,6 +89,7 @@ impl GameTraffic {
     /// Checks the content of every item, and the version of those that this shard owns.
     pub(super) async fn query_inventory(&self, exchange: &mut Exchange) -> Completion {
         let player = self.planner.borrow_mut().sample_player();
+        let player = self.population.find_nearest_player(self.planner.borrow().inventory.shard, player);
         let own_slots = self.planner.borrow().inventory.get_player_slots(player);
         let reads: Vec<ReadStart> = own_slots.map(|slot_index| self.begin_read(slot_index)).collect();
         let holder = Holder::Player(player);

@@ -27,6 +27,7 @@ use crate::report::{Completion, RequestResult};
 const INITIAL_WRITE_RATE: f64 = 50_000.0;
 const MAX_CONCURRENT_RESOLUTIONS: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// For a whole process. Ten such writes a second would count as clients' traffic, to which a node's batch writes yield.
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_AHEAD_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -117,7 +118,7 @@ impl GameTraffic {
         let clients = Box::pin(self.fill_slots(concurrency, report_items));
         let store_progress = Box::pin(async {
             loop {
-                tokio::time::sleep(FILL_PROGRESS_INTERVAL).await;
+                tokio::time::sleep(FILL_PROGRESS_INTERVAL * self.client.context.arguments.get_thread_count()).await;
                 writer.set_fill_progress(cursor.measure_progress(&self.planner.borrow().inventory));
                 // Without this checkpoint, a later fill only repeats more writes.
                 let _ = writer.store_fill_progress(&self.client, &self.population.tables[0], shard).await;

@@ -9,13 +9,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::bulk::{CONCURRENT_QUERY_COUNT, read_all_records};
+use super::bulk::{CONCURRENT_INVENTORY_QUERY_COUNT, read_all_records, read_player_items};
 use super::checkpoint::{UpdateCounts, read_checkpoint};
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
 use super::manifest::Manifest;
 use super::population::{Population, Shard, get_initial_gold};
-use super::query::InventoryQuery;
 use super::record::decode_account;
 use crate::client::Client;
 use crate::report::Verification;
@@ -62,19 +61,12 @@ pub(crate) async fn verify_share(
     Ok(totals)
 }
 
-/// Finds items that should have been deleted or never written, under keys that no shard remembers.
+/// Finds items that should have been deleted or never written, under keys that no shard remembers. The exclusive
+/// players are checked when their slots are read.
 async fn check_one_key_per_slot(client: &Client, population: &Population, verifier: Shard) -> Result<()> {
-    let check_player = async |player: u32| {
-        let items = InventoryQuery::for_holder(population, Holder::Player(player)).read_items(client).await?;
-        for [(key, _), (next_key, _)] in items.array_windows() {
-            if key.slot_number == next_key.slot_number {
-                client.context.report_violation(format!("extra item: one slot has both {key:?} and {next_key:?}"));
-            }
-        }
-        Ok(())
-    };
-    let players = stream::iter(verifier.list_members(population.player_count));
-    players.map(check_player).buffer_unordered(CONCURRENT_QUERY_COUNT).try_collect().await
+    let check_player = async |player: u32| read_player_items(client, population, player).await.map(drop);
+    let players = stream::iter(verifier.list_members(population.count_shared_players()));
+    players.map(check_player).buffer_unordered(CONCURRENT_INVENTORY_QUERY_COUNT).try_collect().await
 }
 
 async fn sum_accounts(client: &Client, population: &Population, verifier: Shard) -> Result<Verification> {

@@ -147,6 +147,22 @@ fn test_verification_alone_finds_one_changed_item() {
 }
 
 #[test]
+fn test_exclusive_players_are_verified() {
+    let server = MockServer::start_server(Fault::None);
+    assert_verified(&run_small_bench(&server, "purlane --shared-players 3 --phases create,fill,verify"));
+    let key = build_slot_key(9, 74);
+    let item = server.lock_store().items.remove(&key).unwrap();
+    assert_violation(&run_small_bench(&server, "purlane --phases verify"), "differ from its checkpoint");
+    let extra_key = (key.0.clone(), key.1.clone(), format!("{}#{:x}", key.2, u64::MAX));
+    let extra_item = Item::from_json(&item.to_json().replace(&key.2, &extra_key.2)).unwrap();
+    server.lock_store().items.extend([(key, item), (extra_key.clone(), extra_item)]);
+    assert_violation(&run_small_bench(&server, "purlane --phases verify"), "extra item");
+    server.lock_store().items.remove(&extra_key);
+    assert_verified(&run_small_bench(&server, "purlane --variant new-keys"));
+    assert_verified(&try_command(&server, "viral --tables purlane --threads 3 --duration 1").unwrap());
+}
+
+#[test]
 fn test_loss_between_two_runs_is_reported() {
     let directory = tempfile::tempdir().unwrap();
     for flags in [String::new(), format!("--cache-directory {}", directory.path().display())] {
