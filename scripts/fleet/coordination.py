@@ -58,7 +58,9 @@ class Coordinator:
         self._table = f"{options.name}-coordination"
         self._machine_index = options.machine_index
         self._expected_indexes = frozenset(range(options.machine_count))
+        self._run_number = options.run_number
         self._barrier_count = 0
+        self._work_name = ""
         self._stall_timeout = options.stall_timeout
         # All machines together read a barrier at most 250 times a second.
         self._poll_seconds = 0.5 + options.machine_count / 250
@@ -77,7 +79,7 @@ class Coordinator:
     def pass_barrier(self, counters: dict[str, int]) -> Agreement:
         """Waits for the machines of the previous barrier, or for most of them and a timeout."""
         self._barrier_count += 1
-        name = f"barrier-{self._barrier_count}"
+        name = f"barrier-{self._run_number}-{self._barrier_count}"
         self._record_arrival(name, self._machine_index, counters)
         while "start_at" not in (item := self._read_item(name)):
             missing_count = len(self._expected_indexes - get_indexes(item))
@@ -99,17 +101,24 @@ class Coordinator:
         return Agreement(int(item["start_at"]["N"]), self._expected_indexes, totals)
 
     def is_share_complete(self, share_index: int) -> bool:
-        return share_index in get_indexes(self._read_item(f"shares-{self._barrier_count}"))
+        return share_index in get_indexes(self._read_item(f"shares-{self._work_name}"))
 
     def complete_shares(
-        self, share_count: int, own_index: int | None, timeout: float, run_share: Callable[[int], Document | None]
+        self,
+        share_count: int,
+        own_index: int | None,
+        timeout: float,
+        run_share: Callable[[int], Document | None],
+        work_name: str | None = None,
     ) -> None:
         """Returns once every share has a result. `run_share` returns one, or None to be called again.
 
         When no share has been completed for `timeout` seconds, the machines that are done take over unclaimed ones.
-        While most shares are missing, they first wait for --stall-timeout.
+        While most shares are missing, they first wait for --stall-timeout. A later run does not repeat the complete
+        shares of the same `work_name`.
         """
-        name = f"shares-{self._barrier_count}"
+        self._work_name = work_name or f"{self._run_number}-{self._barrier_count}"
+        name = f"shares-{self._work_name}"
         if own_index is not None:
             self._complete_share(own_index, run_share)
         idle_since = time.time()
@@ -129,7 +138,7 @@ class Coordinator:
         """Returns the first result of each share of the last `complete_shares`."""
         results: list[Document] = []
         parameters: Document = {"KeyConditionExpression": "pk = :name", "ConsistentRead": True}
-        parameters["ExpressionAttributeValues"] = {":name": {"S": f"results-{self._barrier_count}"}}
+        parameters["ExpressionAttributeValues"] = {":name": {"S": f"results-{self._work_name}"}}
         while True:
             page = self._call_operation("Query", **parameters)
             results += [json.loads(item["json_text"]["S"]) for item in page["Items"]]
@@ -149,11 +158,12 @@ class Coordinator:
         return self._database.call_operation("PutItem", parameters) is not None
 
     def _build_claim(self, share_index: int) -> Document:
-        return build_key(f"claims-{self._barrier_count}", share_index) | {"claimed_at": {"N": str(int(time.time()))}}
+        return build_key(f"claims-{self._work_name}", share_index) | {"claimed_at": {"N": str(int(time.time()))}}
 
     def _renew_claim(self, share_index: int, has_ended: threading.Event) -> None:
-        while not has_ended.wait(CLAIM_RENEWAL_SECONDS):
+        while not has_ended.is_set():
             self._call_operation("PutItem", Item=self._build_claim(share_index))
+            has_ended.wait(CLAIM_RENEWAL_SECONDS)
 
     def _complete_share(self, share_index: int, run_share: Callable[[int], Document | None]) -> None:
         has_ended = threading.Event()
@@ -161,11 +171,9 @@ class Coordinator:
         first_failure_at = None
         while not self.is_share_complete(share_index):
             if (result := run_share(share_index)) is not None:
-                item = build_key(f"results-{self._barrier_count}", share_index) | {
-                    "json_text": {"S": json.dumps(result)}
-                }
+                item = build_key(f"results-{self._work_name}", share_index) | {"json_text": {"S": json.dumps(result)}}
                 self._call_operation("PutItem", Item=item, ConditionExpression="attribute_not_exists(pk)")
-                self._record_arrival(f"shares-{self._barrier_count}", share_index, {})
+                self._record_arrival(f"shares-{self._work_name}", share_index, {})
                 break
             first_failure_at = first_failure_at or time.time()
             check_progress(first_failure_at, self._stall_timeout, f"share_index={share_index} keeps failing")

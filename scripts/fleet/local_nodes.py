@@ -15,7 +15,7 @@ from coordination import sleep_until
 from options import SEED_COUNT, Options
 
 METRICS_TIMEOUT_SECONDS = 5
-INTENT_POLL_SECONDS = 3
+GAUGE_POLL_SECONDS = 3
 INTENT_GAUGES = ["max_intent_lifetime_milliseconds", "oldest_intent_milliseconds"]
 LOG_LINE_COUNT = 20
 
@@ -69,7 +69,8 @@ class LocalNodes:
         self._directory = options.get_state_directory()
         self._urls = options.list_node_urls(options.machine_index)
         self._max_intent_ms = 0.0
-        threading.Thread(target=self._poll_intents, daemon=True).start()
+        self._max_disk_bytes = 0.0
+        threading.Thread(target=self._poll_gauges, daemon=True).start()
 
     def start_nodes(self) -> None:
         """Starts the nodes that are not running."""
@@ -87,7 +88,8 @@ class LocalNodes:
             variables["COPPICE_GATEWAY_ONLY"] = "true"
         seed_hosts = [options.get_host(index) for index in range(min(SEED_COUNT, options.count_servers()))]
         script = Path(__file__).parent.parent / "start-node"
-        command = [str(script), str(self._directory), str(options.key_directory), host, options.get_zone(), *seed_hosts]
+        zone = options.get_zone(options.machine_index)
+        command = [str(script), str(self._directory), str(options.key_directory), host, zone, *seed_hosts]
         subprocess.run(command, env=os.environ | variables, stdout=subprocess.DEVNULL, check=True)
 
     def kill_nodes(self) -> None:
@@ -102,18 +104,25 @@ class LocalNodes:
         """Returns the longest lifetime of an intent so far, resolved or not, over the restarts of the nodes."""
         return self._max_intent_ms
 
+    def get_max_disk_bytes(self) -> float:
+        """Returns the most disk space that one node has used so far."""
+        return self._max_disk_bytes
+
     def measure_period(self, start_at: float, seconds: int) -> dict[str, int]:
-        """Returns the growth of each counter and the last value of each gauge. Omits zeros and restarted counters."""
         sleep_until(start_at)
-        first = self._read_metrics()
+        first = self.read_metrics()
         sleep_until(start_at + seconds)
-        last = self._read_metrics()
+        return self.measure_since(first)
+
+    def measure_since(self, first: dict[str, float]) -> dict[str, int]:
+        """Returns the growth of each counter and the last value of each gauge. Omits zeros and restarted counters."""
+        last = self.read_metrics()
         values = {name: value - first.get(name, 0) if "_total" in name else value for name, value in last.items()}
         # If a node did not answer the first reading, its counters have no start value.
         is_comparable = "uptime_seconds" in first
         return {name: round(value) for name, value in values.items() if value > 0 and (is_comparable or name in first)}
 
-    def _read_metrics(self) -> dict[str, float]:
+    def read_metrics(self) -> dict[str, float]:
         """Returns the kernel's counters, and the sums of the nodes' metrics and CPU time."""
         totals = read_kernel_counters()
         samples = [sample for url in self._urls for sample in self._fetch_node_metrics(url).items()]
@@ -135,11 +144,12 @@ class LocalNodes:
     def _fetch_node_metrics(self, url: str) -> dict[str, float]:
         metrics = fetch_metrics(url, self._options.get_ca_file())
         self._max_intent_ms = max(self._max_intent_ms, *(metrics.get(name, 0) for name in INTENT_GAUGES))
+        self._max_disk_bytes = max(self._max_disk_bytes, metrics.get("disk_used_bytes", 0))
         return metrics
 
-    def _poll_intents(self) -> None:
+    def _poll_gauges(self) -> None:
         while True:
-            time.sleep(INTENT_POLL_SECONDS)
+            time.sleep(GAUGE_POLL_SECONDS)
             for url in self._urls:
                 self._fetch_node_metrics(url)
 

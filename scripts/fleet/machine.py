@@ -75,14 +75,16 @@ def check_init_token(options: Options) -> None:
 def run_machine(options: Options) -> bool:
     """Returns whether this machine saw nothing wrong."""
     state_directory = options.get_state_directory()
-    if state_directory.exists():
-        sys.exit(f"{state_directory} is left from an earlier run; stop its nodes and delete it, or change --name")
-    if options.machine_index == 0:
+    is_first_run = options.run_number == 1
+    if is_first_run and state_directory.exists():
+        sys.exit(f"{state_directory} is left from an earlier run; continue it with --run-number, or change --name")
+    if is_first_run and options.machine_index == 0:
         check_init_token(options)
     database = Database(options)
-    state_directory.mkdir(parents=True)
-    flags = [f"--cluster-key-file={options.key_directory / 'cluster.key'}", f"--ca-file={options.get_ca_file()}"]
-    subprocess.run([options.coppice, "keygen", "--ca-only", *flags], stdout=subprocess.DEVNULL, check=True)
+    state_directory.mkdir(parents=True, exist_ok=True)
+    if not options.get_ca_file().exists():
+        flags = [f"--cluster-key-file={options.key_directory / 'cluster.key'}", f"--ca-file={options.get_ca_file()}"]
+        subprocess.run([options.coppice, "keygen", "--ca-only", *flags], stdout=subprocess.DEVNULL, check=True)
     options.output_directory.mkdir(parents=True, exist_ok=True)
     coordinator = Coordinator(options, database)
     nodes = LocalNodes(options)
@@ -94,7 +96,7 @@ def run_machine(options: Options) -> bool:
         time.sleep(1)
         if nodes.count_stopped_nodes():
             sys.exit(f"a node did not start; see the logs in {state_directory}")
-    if options.machine_index == 0:
+    if is_first_run and options.machine_index == 0:
         bootstrap_cluster(options, database, coordinator)
     wait_for_health(options, "is_ready", 2 * STARTUP_TIMEOUT_SECONDS)
     runner = PhaseRunner(options, database, coordinator, nodes, results)

@@ -21,11 +21,13 @@ DEFAULT_SECONDS = {
     "hot-item": 30,
     "coordinator-loss": 55,
     "controller-loss": 40,
+    "zone-outage": 90,
     "machine-loss": 100,
     "verify": 0,
     "new-table": 60,
+    "warm-table": 30,
 }
-DEFAULT_PHASES = [name for name in DEFAULT_SECONDS if name not in ("peak", "overload")]
+DEFAULT_PHASES = [name for name in DEFAULT_SECONDS if name not in ("peak", "overload", "zone-outage", "warm-table")]
 
 
 @dataclass(frozen=True)
@@ -50,6 +52,7 @@ class Options:
     data_directory: Path
     output_directory: Path
     name: str
+    run_number: int
     phases: list[Phase]
     write_rate: float
     hot_item_rate: float
@@ -57,6 +60,7 @@ class Options:
     small_leaf_size: str
     concurrency: int
     fill_concurrency: int
+    fill_warm_rate: int
     generator_threads: int
     round_trip_ms: float
     time_limit: float
@@ -77,10 +81,10 @@ class Options:
         """Returns the indexes of the machines that are to be destroyed: the last 1% of the servers."""
         return range(self.count_servers() - math.ceil(self.count_servers() / 100), self.count_servers())
 
-    def get_zone(self) -> str:
+    def get_zone(self, machine_index: int) -> str:
         """Machines alternate between the zones, except that all victims share one."""
         victims = self.list_victims()
-        return f"zone-{(victims[0] if self.machine_index in victims else self.machine_index) % ZONE_COUNT}"
+        return f"zone-{(victims[0] if machine_index in victims else machine_index) % ZONE_COUNT}"
 
     def get_host(self, machine_index: int) -> str:
         return self.hosts.format(machine_index) if "{" in self.hosts else self.hosts.split(",")[machine_index]
@@ -103,6 +107,9 @@ class Options:
 
     def get_state_directory(self) -> Path:
         return self.data_directory / self.name
+
+    def get_run_name(self) -> str:
+        return self.name if self.run_number == 1 else f"{self.name}-{self.run_number}"
 
     def get_ca_file(self) -> Path:
         return self.get_state_directory() / "cluster.ca.pem"
@@ -130,6 +137,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--data-directory", type=Path, required=True, help="gets the nodes' data and all logs, under NAME")
     add_flag("--output-directory", type=Path, required=True, help="gets NAME.json.xz")
     add_flag("--name", default="load-test", help="of this run and its tables (default: %(default)s)")
+    add_flag("--run-number", type=int, default=1, help="2, 3, ... continue with the nodes and tables of that name")
     add_flag("--phases", type=parse_phases, default=",".join(DEFAULT_PHASES), help="NAME[:SECONDS],... (%(default)s)")
     add_flag("--coppice", type=Path, default="coppice", help="the program")
     add_flag("--node-program", type=Path, help="another build for the nodes")
@@ -144,6 +152,7 @@ def parse_options(description: str | None) -> Options:
     add_flag("--small-leaf-size", default="256KB", help="split size for half of the players (default: %(default)s)")
     add_flag("--concurrency", type=int, default=128, help="of each generator in `peak` (default: %(default)s)")
     add_flag("--fill-concurrency", type=int, default=3, help="batches for each server (default: %(default)s)")
+    add_flag("--fill-warm-rate", type=int, default=0, help="WarmThroughput for each server, set before the fill")
     add_flag("--generator-threads", type=int, default=1)
     add_flag("--round-trip-ms", type=float, default=2, help="widens the latency limits (default: %(default)s)")
     add_flag("--time-limit", type=float, default=math.inf, help="skips measuring phases that would end later (seconds)")

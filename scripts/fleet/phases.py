@@ -32,6 +32,7 @@ OVERLOAD_CONCURRENCY_FACTOR = 16
 FILL_STALL_SECONDS = 30
 FILL_TAKEOVER_SECONDS = 45
 VERIFY_TAKEOVER_SECONDS = 8
+WARM_TIMEOUT_SECONDS = 120
 # Nodes are killed and started again at these fractions of their phase.
 KILL_FRACTION, RESTART_FRACTION = 0.2, 0.8
 # The machines that merge the results of a verification.
@@ -76,7 +77,7 @@ class PhaseRunner:
         self._measure_step(phase, {})
 
     def _run_fill(self, phase: Phase) -> None:
-        self._create_tables(self._populations)
+        self._create_tables(self._populations, self._options.fill_warm_rate * self._options.count_servers())
         servers_per_generator = math.ceil(self._options.count_servers() / self._generator.process_count)
         concurrency = self._options.fill_concurrency * servers_per_generator
         flags = f"--phases=fill --concurrency={concurrency * self._options.generator_threads}"
@@ -91,7 +92,7 @@ class PhaseRunner:
             )
             return {} if all(summaries) else None
 
-        self._finish_step(self._share_work(phase, FILL_TAKEOVER_SECONDS, fill_share))
+        self._finish_step(self._share_work(phase, FILL_TAKEOVER_SECONDS, fill_share, work_name="fill"))
 
     def _run_search(self, phase: Phase) -> None:
         for _ in range(MAX_SEARCH_STEP_COUNT):
@@ -136,6 +137,19 @@ class PhaseRunner:
         machine_indexes = list(self._agreement.totals.values())
         self._measure_step(phase, self._build_game_load(), side_task=lambda: self._kill_nodes(machine_indexes, phase))
 
+    def _run_zone_outage(self, phase: Phase) -> None:
+        """The generators of the other zones send the whole load, as clients use the nodes that they can reach."""
+        options = self._options
+        zone = options.get_zone(options.list_victims()[0])
+        logging.info("cut off the servers of %s during this phase, and reconnect them before its end", zone)
+        senders = [
+            index for index in options.list_generators() if options.client_count or options.get_zone(index) != zone
+        ]
+        write_rate = self._write_rate * self._generator.process_count / len(senders)
+        self._measure_step(
+            phase, {self._game: f"--write-rate={write_rate}"} if options.machine_index in senders else {}
+        )
+
     def _run_machine_loss(self, phase: Phase) -> None:
         victims = self._options.list_victims()
         logging.info("destroy the machines with indexes %d to %d during this phase", victims[0], victims[-1])
@@ -166,14 +180,17 @@ class PhaseRunner:
                 logging.info("verdict on %s: %s", workload, text.replace("\n", ". "))
         self._finish_step(step)
 
-    def _run_new_table(self, phase: Phase) -> None:
+    def _run_warm_table(self, phase: Phase) -> None:
+        self._run_new_table(phase, is_warm=True)
+
+    def _run_new_table(self, phase: Phase, is_warm: bool = False) -> None:
         options = self._options
         write_rate = options.write_rate * options.count_servers()
         min_player_count = self._generator.process_count * options.generator_threads
         # Arrivals are random, so a generator may need more than the mean number of slots.
         player_count = 2 * min_player_count + math.ceil(1.3 * write_rate * phase.seconds / SLOTS_PER_PLAYER)
         population = Population("load", (f"{options.name}-new-{self._agreement.start_at}",), player_count)
-        self._create_tables([population])
+        self._create_tables([population], math.ceil(write_rate) if is_warm else 0)
         loads = {population: f"--write-rate={write_rate}"}
         self._measure_step(phase, loads, side_task=lambda: self._watch_heat(population, phase))
 
@@ -222,12 +239,15 @@ class PhaseRunner:
         self._nodes.start_nodes()
         return {"kill_second": round(kill_second, 1)}
 
-    def _create_tables(self, populations: list[Population]) -> None:
+    def _create_tables(self, populations: list[Population], warm_write_rate: int) -> None:
         """The observer creates the tables. If it fails or is late, the next barrier's observer tries again."""
 
         def create_population(population: Population) -> bool:
             limit = f"--split-size={self._options.small_leaf_size}"
-            return bool(self._generator.run_bench(population, 0, "--phases=create")) and all(
+            flags = "--phases=create"
+            if warm_write_rate and population is not self._market:
+                flags += f" --warm-write-rate={warm_write_rate}"
+            return bool(self._generator.run_bench(population, 0, flags, WARM_TIMEOUT_SECONDS)) and all(
                 self._database.run_command("admin", "set-limits", table, limit) for table in population.tables[1:]
             )
 
@@ -239,12 +259,22 @@ class PhaseRunner:
                 return
             check_progress(started_at, self._options.stall_timeout, "the tables cannot be created")
 
-    def _share_work(self, phase: Phase, timeout: float, run_share: Callable[[int], Document | None]) -> Document:
+    def _share_work(
+        self, phase: Phase, timeout: float, run_share: Callable[[int], Document | None], work_name: str | None = None
+    ) -> Document:
         """Completes the shares of all generators, and returns the record of the step."""
-        started_at = time.time()
-        generator = self._generator
-        self._coordinator.complete_shares(generator.process_count, generator.process_index, timeout, run_share)
-        return {"phase": phase.name, "seconds": round(time.time() - started_at)}
+        started_at, first_metrics = time.time(), self._nodes.read_metrics()
+        share_count, own_index = self._generator.process_count, self._generator.process_index
+        step: Document = {"phase": phase.name, "player_count": self._game.player_count}
+
+        def time_share(index: int) -> Document | None:
+            result = run_share(index)
+            if index == own_index:
+                step["share_seconds"] = round(time.time() - started_at)
+            return result
+
+        self._coordinator.complete_shares(share_count, own_index, timeout, time_share, work_name)
+        return step | {"seconds": round(time.time() - started_at), "metrics": self._nodes.measure_since(first_metrics)}
 
     def _measure_step(
         self,
@@ -273,6 +303,7 @@ class PhaseRunner:
         step["start_at"] = self._agreement.start_at
         step["write_rate"] = self._write_rate
         step["max_intent_ms"] = self._nodes.get_max_intent_ms()
+        step["max_disk_bytes"] = self._nodes.get_max_disk_bytes()
         step["stopped_node_count"] = self._nodes.count_stopped_nodes()
         if step["stopped_node_count"]:
             logging.info("a node has stopped by itself, and is started again: %s", self._nodes.list_log_problems()[-1:])

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from database import Document
 from generator import merge_summaries
-from phases import OVERLOAD_FACTORS
+from phases import OVERLOAD_FACTORS, SLOTS_PER_PLAYER
 from results import SUFFIX, count_requests, is_clean, is_rate_held, load_results
 from timeline import compute_quantile_ms, find_longest_period, find_served_second, format_recovery
 
@@ -18,6 +18,7 @@ SPLIT_WRITE_RATE = 500
 MAX_IMBALANCE = 1.5
 COST_COUNTERS = ["peer_sent_frames_total", "peer_sent_messages_total", "log_syncs_total"]
 EVENT_COUNTERS = ["splits_total", "migrations_total", "elections_won_total", "peer_disconnects_total"]
+MEAN_ITEM_BYTES = 2048
 LISTED_MACHINE_COUNT = 3
 LISTED_PROBLEM_COUNT = 8
 
@@ -53,10 +54,24 @@ def print_metrics(records: list[Document], step: Document, answered_count: int, 
         names = [name for name in totals if name.endswith("_sent_packets_total")] + COST_COUNTERS
         parts = [f"{name.removesuffix('_total')} {totals[name] / answered_count:.2f}" for name in names]
         print(f"For each request: {', '.join(parts)}")
+    if disks := [record["metrics"].get("disk_used_bytes", 0) / 1e9 for record in records if record["is_server"]]:
+        max_gb = max(record["max_disk_bytes"] for record in records) / 1e9
+        print(f"Disk use in GB: mean {statistics.mean(disks):.1f}, fullest {max(disks):.1f}, at any time {max_gb:.1f}")
     print("Events:", ", ".join(f"{name.removesuffix('_total')} {totals[name]}" for name in EVENT_COUNTERS))
     for name in sorted(totals) if is_detailed else []:
         values = [record["metrics"].get(name, 0) for record in records]
         print(f"  {name}: sum {totals[name]}, median {statistics.median(values):.0f}, highest {max(values)}")
+
+
+def print_share_rates(records: list[Document], step: Document) -> None:
+    """Prints the speed of a fill or a verification."""
+    if seconds := sorted(record["share_seconds"] for record in records if "share_seconds" in record):
+        server_count = sum(record["is_server"] for record in records)
+        item_rate = step["player_count"] * SLOTS_PER_PLAYER / server_count / max(step["seconds"], 1)
+        print(
+            f"For each server: {item_rate:.0f} items/s, {item_rate * MEAN_ITEM_BYTES / 1e6:.1f} MB/s. "
+            f"The shares took {seconds[0]} to {seconds[-1]} s, with a median of {statistics.median(seconds):.0f}"
+        )
 
 
 def print_slowest_generators(records: list[Document]) -> None:
@@ -113,7 +128,7 @@ def print_findings(step: Document, summary: Document) -> None:
         print(f"{step['write_rate']:.0f} item writes/s are {'held' if is_held else 'NOT held'}")
     if step["phase"] == "overload":
         print_overload(summary)
-    if step["phase"] == "new-table":
+    if step["phase"] in ("new-table", "warm-table"):
         offered_rate = summary["steps"][0]["request_count"] / step["seconds"]
         print(f"The offered rate is served from second={find_served_second(entries, offered_rate)}")
     if "active_leaf_count" in step:
@@ -161,6 +176,7 @@ def print_step(records: list[Document], first_start_at: int, options: argparse.N
         print_findings(step, merged_summaries[0])
     for sample in step.get("heat_samples", []) if is_detailed else []:
         print(f"  {sample}")
+    print_share_rates(records, step)
     print_slowest_generators(records)
     print_metrics(records, step, count_requests(merged_summaries).get("answered_count", 0), is_detailed)
     for workload, verdict in step.get("verdicts", {}).items():

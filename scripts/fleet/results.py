@@ -42,7 +42,7 @@ def load_results(path: Path) -> Document:
 
 class ResultFile:
     def __init__(self, options: Options) -> None:
-        self._path = options.output_directory / f"{options.name}{SUFFIX}"
+        self._path = options.output_directory / f"{options.get_run_name()}{SUFFIX}"
         self._header = {"machine_index": options.machine_index, "is_server": options.is_server()}
         self._steps: list[Document] = []
 

@@ -25,6 +25,7 @@ class StallTest(unittest.TestCase):
             key_directory=directory,
             get_ca_file=lambda: directory / "unused",
             name="test",
+            run_number=1,
             machine_index=0,
             machine_count=5,
             stall_timeout=STALL_TIMEOUT_SECONDS,
