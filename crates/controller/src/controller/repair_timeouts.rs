@@ -4,7 +4,7 @@ use super::Controller;
 use crate::RepairTimeouts;
 use crate::messages::Report;
 use crate::versioned_map::Record;
-use coppicedb_protocol::{AbsenceTimeouts, NodeId, NodeState};
+use coppicedb_protocol::{AbsenceTimeouts, NodeId, NodeRecord, NodeState};
 use std::time::Duration;
 
 const MAX_TIMEOUT_SECONDS: u32 = 24 * 60 * 60;
@@ -15,6 +15,11 @@ fn choose_timeout(name: &str, seconds: Option<u32>, current_timeout: Duration) -
         Some(seconds @ 1..=MAX_TIMEOUT_SECONDS) => Ok(Duration::from_secs(seconds.into())),
         Some(seconds) => Err(format!("{name}={seconds} is not between 1 and {MAX_TIMEOUT_SECONDS}")),
     }
+}
+
+/// Returns whether `node` is the first shard of a process that can hold replicas.
+pub(super) fn is_storage_process(node: &NodeRecord) -> bool {
+    node.process_id == node.id && !node.is_gateway_only && node.state != NodeState::Removed
 }
 
 impl Controller {
@@ -35,8 +40,7 @@ impl Controller {
     }
 
     fn is_storage_process(&self, node_id: NodeId) -> bool {
-        let node = self.state.get_map().nodes.get(&node_id);
-        node.is_some_and(|node| node.process_id == node_id && !node.is_gateway_only && node.state != NodeState::Removed)
+        self.state.get_map().nodes.get(&node_id).is_some_and(is_storage_process)
     }
 
     /// Records that the process of `report` is stopping, or that it runs again.

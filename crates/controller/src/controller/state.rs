@@ -3,6 +3,7 @@
 //! Invariant: a version is written to the store whole, before any reply shows it, and every reply waits for the commit
 //! of all earlier writes. So only committed versions leave the controller.
 
+use super::repair_timeouts::is_storage_process;
 use super::table_changes::TableChangeLog;
 use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, Record, RecordKey, VersionedMap, list_record_keys};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
@@ -92,11 +93,25 @@ impl MapState {
     pub fn start_leadership(context: &mut LeaderContext<'_>) -> Self {
         let is_recovered = store_recovered_map(context.store);
         let mut state = Self::load(context.store, context.map);
+        state.record_upgrade_stops();
         state.start_epoch(context);
         if is_recovered {
             state.skip_lost_numbers(context);
         }
         state
+    }
+
+    /// Records a clean stop of every process if the map is of format 8 or earlier, which has no absence timeouts. All
+    /// nodes stop for that upgrade, and each converts its store before it reports again.
+    fn record_upgrade_stops(&mut self) {
+        if self.written.get_record_version(RecordKey::AbsenceTimeouts) > 0 {
+            return;
+        }
+        self.put_record(Record::AbsenceTimeouts(self.map.absence_timeouts));
+        let nodes = self.map.nodes.values().filter(|node| is_storage_process(node));
+        for process_id in nodes.map(|node| node.id).collect::<Vec<_>>() {
+            self.put_record(Record::StoppedProcess(process_id, Some(self.map.version + 1)));
+        }
     }
 
     /// The skipped versions belong to the new epoch, so a map that has one of them is found to have another history.

@@ -251,6 +251,12 @@ impl Cluster {
         self.addresses.insert(node.config.node.peer_address.clone(), index);
     }
 
+    /// Restarts the controller on a map without the record of the absence timeouts, as format 8 has stored it.
+    pub fn load_format_8_map(&mut self) {
+        self.store.entries.remove(&(Column(1), Key::from_short_slice(&[8]))).unwrap();
+        self.controller = None;
+    }
+
     pub fn wipe_node(&mut self, index: usize) {
         self.stop_node(index);
         self.nodes[index].stored = None;

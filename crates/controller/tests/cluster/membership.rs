@@ -197,3 +197,22 @@ fn test_large_cluster_bootstraps_spreads_a_table_and_repairs() {
     });
     assert_eq!(cluster.groups.len(), node_count + 1);
 }
+
+#[test]
+fn test_node_that_converts_its_store_after_an_upgrade_keeps_its_replicas_and_a_later_failure_is_repaired() {
+    let mut cluster = Cluster::bootstrap_nodes(1, 4);
+    wait_until_replicated(&mut cluster, 4, 10 * SECOND);
+    let node_id = cluster.groups[&GroupId::CONTROLLER].voters[0];
+    let index = (0..4).find(|&index| cluster.get_id(index) == node_id).unwrap();
+    let has_replica = |cluster: &Cluster| cluster.groups[&GroupId::CONTROLLER].voters.contains(&node_id);
+    cluster.stop_node(index);
+    cluster.load_format_8_map();
+    cluster.run_for(300 * SECOND);
+    assert!(has_replica(&cluster));
+
+    cluster.start_node(index);
+    wait_until_replicated(&mut cluster, 4, 10 * SECOND);
+    cluster.run_until(10 * SECOND, |cluster| cluster.get_agent(index).get_map().stopped_processes.is_empty());
+    cluster.stop_node(index);
+    cluster.run_until(60 * SECOND, |cluster| !has_replica(cluster));
+}
