@@ -454,6 +454,7 @@ impl Engine for RocksEngine {
             is_cold: self.read_monitor.is_cold(),
             memory_bytes: self.memory_bytes.load(Ordering::Relaxed),
             used_bytes: compaction.used_bytes,
+            spare_bytes: self.table_files.sum_spare_bytes(),
             is_backlogged: pacing.is_backlogged(),
             stalled_compaction_tick_count: pacing.count_stalled_ticks(),
             is_near_backlog: pacing.is_near_backlog(),

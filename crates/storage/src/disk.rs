@@ -164,6 +164,8 @@ pub struct BackgroundStatistics {
 pub struct EngineStatus {
     /// Disk space that the engine occupies.
     pub used_bytes: u64,
+    /// The further space of obsolete files that the engine keeps to overwrite them.
+    pub spare_bytes: u64,
     /// Whether compaction is so far behind that writes should be shed.
     pub is_backlogged: bool,
     /// The ticks for which a running or overdue compaction has neither read nor written.

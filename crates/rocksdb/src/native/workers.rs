@@ -183,6 +183,7 @@ impl Scheduler for Workers {
                 stores.get_totals().table_count,
                 store_count,
             ),
+            spare_bytes: directory.files.sum_spare_bytes(),
             is_cold: directory.read_monitor.is_cold(),
             is_backlogged: pacing.is_backlogged(),
             stalled_compaction_tick_count: pacing.count_stalled_ticks(),

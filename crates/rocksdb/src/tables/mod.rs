@@ -150,6 +150,10 @@ impl TableFiles {
         result
     }
 
+    pub fn sum_spare_bytes(&self) -> u64 {
+        self.spares.sum_bytes()
+    }
+
     /// Returns the space for new files: this store's share of the volume's, and that of its spare files. It
     /// excludes what a start on a full disk has freed for the log.
     pub fn read_free_bytes(&self) -> io::Result<u64> {

@@ -170,6 +170,7 @@ impl Storage {
             write_buffer_bytes: self.measure_write_buffers(),
             used_disk_bytes: self.pool.get_size_bytes()
                 + self.engine_status.used_bytes
+                + self.engine_status.spare_bytes
                 + self.maintenance.get_spill_queue().get_disk_bytes(),
             free_disk_bytes: self.disk_usage.free_bytes,
             total_disk_bytes: self.disk_usage.total_bytes,
