@@ -27,7 +27,7 @@ pub enum OpenError {
 /// A failed operation on the disk or the engine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
-    /// The disk has no free space. The operation had no effect and can be retried.
+    /// The disk has no free space, or the process no free descriptor. The operation had no effect and can be retried.
     #[error("no free disk space: {0}")]
     NoSpace(String),
     /// Stored data fails its checksum. See [`crate::Storage::take_damaged_ranges`].
@@ -41,10 +41,16 @@ pub enum StorageError {
 impl StorageError {
     /// Classifies the `error` of `operation`, which must be safe to retry when the disk was full.
     pub fn from_io(operation: &str, error: &io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace(format!("{operation}: {error}")),
-            _ => Self::Io(format!("{operation}: {error}")),
-        }
+        let message = format!("{operation}: {error}");
+        if Self::is_resource_exhausted(error) { Self::NoSpace(message) } else { Self::Io(message) }
+    }
+
+    /// Returns whether `error` reports a full volume, an exhausted quota or the limit on open files.
+    pub fn is_resource_exhausted(error: &io::Error) -> bool {
+        // `ENFILE` and `EMFILE` have no `ErrorKind`.
+        const TOO_MANY_OPEN_FILES: [i32; 2] = [23, 24];
+        matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+            || error.raw_os_error().is_some_and(|number| TOO_MANY_OPEN_FILES.contains(&number))
     }
 }
 

@@ -29,10 +29,8 @@ pub enum StoreError {
 impl StoreError {
     /// Classifies the `error` of `operation`, which must be safe to repeat if the volume was full.
     pub fn from_io(operation: impl std::fmt::Display, error: &io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::NoSpace(format!("{operation}: {error}")),
-            _ => Self::Io(format!("{operation}: {error}")),
-        }
+        let message = format!("{operation}: {error}");
+        if StorageError::is_resource_exhausted(error) { Self::NoSpace(message) } else { Self::Io(message) }
     }
 }
 
