@@ -59,7 +59,7 @@ pub(crate) fn read_extents<T>(extents: &[Extent<'_>], use_parts: impl FnOnce(&[&
     {
         let read_bytes = read_bytes.map_or_else(|| reader.read_blocking(offset, buffer), Ok)?;
         let part = buffer[..read_bytes].get((offsets.start - offset) as usize..(offsets.end - offset) as usize);
-        parts.push(part.ok_or(io::ErrorKind::UnexpectedEof)?);
+        parts.push(part.ok_or(io::ErrorKind::InvalidData)?);
     }
     let result = use_parts(&parts);
     BUFFER.set(reused_buffer);
