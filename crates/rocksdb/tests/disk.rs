@@ -1,6 +1,8 @@
 //! Tests of the storage layer on a real directory.
 
 mod engines;
+#[path = "engines/interception.rs"]
+mod interception;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -25,7 +27,7 @@ struct Directories(TempDir, TempDir);
 
 impl Directories {
     fn new() -> Self {
-        Self::with_engine(EngineKind::RocksDb)
+        Self::with_engine(EngineKind::Native)
     }
 
     fn with_engine(engine_kind: EngineKind) -> Self {
@@ -69,36 +71,36 @@ fn complete_checkpoint(opened: &mut Opened) {
 
 #[test]
 fn test_deleted_head_of_a_range_is_skipped_and_a_large_deletion_is_reclaimed() {
-    let directories = Directories::new();
-    directories.write_table_file();
-    let mut opened = directories.open_storage().unwrap();
-    // No compaction removes the deleted keys while a snapshot has them.
-    let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
-    (900..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 10_000]));
-    (0..900u32).for_each(|key| opened.storage.delete(SPACE, &key.to_be_bytes()));
-    complete_checkpoint(&mut opened);
-    let used_bytes = opened.storage.get_statistics().used_disk_bytes;
-    for _ in 0..2 {
-        let mut keys = Vec::new();
-        opened.storage.scan(SPACE, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
-            keys.push(u32::from_be_bytes(key.try_into().unwrap()));
-            true
-        });
-        assert_eq!(keys, Vec::from_iter(900..1000));
-        assert_eq!(opened.storage.get_statistics().collapsed_range_count, 1);
-    }
+    interception::run_without_merges(|may_merge| {
+        let directories = Directories::new();
+        directories.write_table_file();
+        let mut opened = directories.open_storage().unwrap();
+        (900..1000u32).for_each(|key| opened.storage.put(SPACE, &key.to_be_bytes(), &[7; 10_000]));
+        (0..900u32).for_each(|key| opened.storage.delete(SPACE, &key.to_be_bytes()));
+        complete_checkpoint(&mut opened);
+        let used_bytes = opened.storage.get_statistics().used_disk_bytes;
+        for _ in 0..2 {
+            let mut keys = Vec::new();
+            opened.storage.scan(SPACE, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
+                keys.push(u32::from_be_bytes(key.try_into().unwrap()));
+                true
+            });
+            assert_eq!(keys, Vec::from_iter(900..1000));
+            assert_eq!(opened.storage.get_statistics().collapsed_range_count, 1);
+        }
 
-    drop(snapshot);
-    opened.storage.delete_range(SPACE, &KeyRange::ALL);
-    (0..30).for_each(|_| opened.storage.handle_tick());
-    assert!(opened.storage.needs_checkpoint());
-    complete_checkpoint(&mut opened);
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while opened.storage.get_statistics().used_disk_bytes > used_bytes - (1 << 20) {
-        assert!(Instant::now() < deadline, "the deleted range keeps its space");
-        std::thread::sleep(Duration::from_millis(10));
-        opened.storage.handle_tick();
-    }
+        may_merge.store(true, std::sync::atomic::Ordering::SeqCst);
+        opened.storage.delete_range(SPACE, &KeyRange::ALL);
+        (0..30).for_each(|_| opened.storage.handle_tick());
+        assert!(opened.storage.needs_checkpoint());
+        complete_checkpoint(&mut opened);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while opened.storage.get_statistics().used_disk_bytes > used_bytes - (1 << 20) {
+            assert!(Instant::now() < deadline, "the deleted range keeps its space");
+            std::thread::sleep(Duration::from_millis(10));
+            opened.storage.handle_tick();
+        }
+    });
 }
 
 #[test]
@@ -239,7 +241,7 @@ fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
 
 #[test]
 fn test_store_behind_the_metadata_copy_is_damaged_also_during_a_checkpoint() {
-    let directories = Directories::new();
+    let directories = Directories::with_engine(EngineKind::RocksDb);
     let mut opened = directories.open_storage().unwrap();
     let store_directory = directories.0.path().join("store");
     let manifest_path = store_directory.join(fs::read_to_string(store_directory.join("CURRENT")).unwrap().trim());
@@ -275,7 +277,7 @@ fn test_missing_or_truncated_file_is_damage() {
         remove_manifest,
     ];
     for (index, inject_fault) in faults.into_iter().enumerate() {
-        let directories = Directories::new();
+        let directories = Directories::with_engine(EngineKind::RocksDb);
         inject_fault(&directories.write_table_file()).unwrap();
         let error = directories.open_storage().err();
         assert!(matches!(error, Some(OpenError::Damaged(_))), "index={index}, error={error:?}");
@@ -294,7 +296,7 @@ fn test_other_users_cannot_read_the_data() {
 
 #[test]
 fn test_store_without_its_manifest_and_its_current_file_is_damaged_and_keeps_its_tables() {
-    let directories = Directories::new();
+    let directories = Directories::with_engine(EngineKind::RocksDb);
     let table_path = directories.write_table_file();
     remove_manifest(&table_path).unwrap();
     fs::remove_file(directories.0.path().join("store/CURRENT")).unwrap();
@@ -305,7 +307,7 @@ fn test_store_without_its_manifest_and_its_current_file_is_damaged_and_keeps_its
 #[test]
 fn test_damaged_block_of_the_metadata_costs_no_store_after_a_crash_during_a_checkpoint() {
     let can_open = |is_update_pending: bool| {
-        let directories = Directories::new();
+        let directories = Directories::with_engine(EngineKind::RocksDb);
         let path = directories.0.path();
         complete_checkpoint(&mut directories.open_storage().unwrap());
         let paths = fs::read_dir(path.join("store")).unwrap().map(|entry| entry.unwrap().path());
@@ -339,7 +341,7 @@ fn test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint
 
 #[test]
 fn test_stored_format_is_read_without_opening_the_directory() {
-    let directories = Directories::new();
+    let directories = Directories::with_engine(EngineKind::RocksDb);
     let data_directory = directories.0.path();
     assert_eq!(read_stored_format(data_directory).unwrap(), StoredFormat::Empty);
     assert_eq!(fs::read_dir(data_directory).unwrap().count(), 0);

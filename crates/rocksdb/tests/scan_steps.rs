@@ -1,10 +1,12 @@
 //! Tests of scans whose steps reach their limit of work in the engine.
 
 mod engines;
+#[path = "engines/interception.rs"]
+mod interception;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_rocksdb::TableIo;
+use coppicedb_rocksdb::{EngineKind, TableIo};
 use coppicedb_storage::model_check::{StoreModel, collect_keys_in_steps};
 use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig, WriteBuffer};
 use engines::{ENGINE_KINDS, create_data_directory, open_disk};
@@ -28,25 +30,28 @@ fn write_checkpoint(opened: &mut Opened) {
 
 #[test]
 fn test_step_passes_few_deleted_keys_and_few_bytes_of_their_values() {
-    for (table_io, key_count, value_bytes) in
-        [(TableIo::Buffered, 50_000u32, 10), (TableIo::Buffered, 400, 100_000), (TableIo::Direct, 400, 100_000)]
-    {
-        let directory = TempDir::new().unwrap();
-        let mut opened = open_storage(&directory, table_io, 1_000);
-        (0..key_count).for_each(|number| opened.storage.put(SPACE, &number.to_be_bytes(), &vec![7; value_bytes]));
-        write_checkpoint(&mut opened);
-        // No compaction removes the deleted values while a snapshot has them.
-        let _snapshot = opened.storage.create_snapshot(SpaceId::ALL);
-        for number in (0..key_count).filter(|number| *number != key_count / 2) {
-            opened.storage.delete(SPACE, &number.to_be_bytes());
+    interception::run_without_merges(|_| {
+        for (table_io, key_count, value_bytes) in
+            [(TableIo::Buffered, 50_000u32, 10), (TableIo::Buffered, 400, 100_000), (TableIo::Direct, 400, 100_000)]
+        {
+            let directory = create_data_directory(std::env::temp_dir(), EngineKind::Native);
+            let mut opened = open_storage(&directory, table_io, 1_000);
+            (0..key_count).for_each(|number| opened.storage.put(SPACE, &number.to_be_bytes(), &vec![7; value_bytes]));
+            write_checkpoint(&mut opened);
+            for number in (0..key_count).filter(|number| *number != key_count / 2) {
+                opened.storage.delete(SPACE, &number.to_be_bytes());
+            }
+            write_checkpoint(&mut opened);
+            for direction in [Direction::Forward, Direction::Backward] {
+                let (keys, step_count) = collect_keys_in_steps(&mut opened.storage, SPACE, &KeyRange::ALL, direction);
+                assert_eq!(keys, [Key::copy_from_slice(&(key_count / 2).to_be_bytes())]);
+                assert!(
+                    (10..200).contains(&step_count),
+                    "key_count={key_count}, {direction:?}, step_count={step_count}"
+                );
+            }
         }
-        write_checkpoint(&mut opened);
-        for direction in [Direction::Forward, Direction::Backward] {
-            let (keys, step_count) = collect_keys_in_steps(&mut opened.storage, SPACE, &KeyRange::ALL, direction);
-            assert_eq!(keys, [Key::copy_from_slice(&(key_count / 2).to_be_bytes())]);
-            assert!((10..200).contains(&step_count), "key_count={key_count}, {direction:?}, step_count={step_count}");
-        }
-    }
+    });
 }
 
 #[test]
@@ -76,12 +81,12 @@ fn test_store_matches_the_model_with_any_limit_of_work() {
 
 #[test]
 fn test_scan_beyond_the_last_key_does_not_read_large_metadata() {
-    let directory = TempDir::new().unwrap();
+    let directory = create_data_directory(std::env::temp_dir(), EngineKind::Native);
     let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered).unwrap();
     let engine = disk.engine;
     engine.confirm_recovery().unwrap();
     let metadata = vec![7; 2 << 20];
-    // Enough checkpoints for compactions, which move the metadata to a file of its own.
+    // These are enough checkpoints for merges.
     for number in 0..30u32 {
         let mut changes = WriteBuffer::default();
         changes.put(SPACE, &number.to_be_bytes(), b"value");

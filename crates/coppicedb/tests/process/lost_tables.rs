@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 
 const MAX_SETUP_ATTEMPT_COUNT: usize = 8;
 
-/// Returns the ids of the documents in each table file that has a metadata file.
+/// Returns the ids of the documents in each table file that has a list of its keys.
 fn list_documents(data_directory: &Path) -> BTreeMap<PathBuf, BTreeSet<usize>> {
     let mut ids_by_path = BTreeMap::<_, BTreeSet<_>>::new();
     for copy in list_copies(data_directory) {
         ids_by_path.entry(copy.path).or_default().insert(copy.id);
     }
-    ids_by_path.retain(|path, _| path.with_extension("metadata").exists());
+    ids_by_path.retain(|path, _| ["metadata", "keys"].iter().any(|name| path.with_extension(name).exists()));
     ids_by_path
 }
 

@@ -9,7 +9,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 
 /// Returns a digest of each file below `directory`.
-fn hash_files(directory: &Path) -> BTreeMap<PathBuf, u64> {
+pub fn hash_files(directory: &Path) -> BTreeMap<PathBuf, u64> {
     let mut digests = BTreeMap::new();
     for path in fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         if path.is_dir() {

@@ -81,14 +81,16 @@ pub(crate) fn convert_shards(shards: &[Shard<'_>], memory_budget_bytes: u64) -> 
             reserved_bytes,
         )?;
         for ((directory, _), inspection) in inspections {
+            let store_directory = directory.join(STORE_DIRECTORY_NAME);
+            let was_overlay = is_overlay(&store_directory);
+            // The source of an overlay is the kept store, and only links are released.
+            let retention = if was_overlay { Retention::Release } else { retention };
             tracing::warn!(
                 data_directory = %directory.display(),
                 size_bytes = inspection.new_bytes,
                 keeps_old_store = retention == Retention::Keep,
                 "converting the store of an earlier release, which cannot start on this directory afterwards"
             );
-            let store_directory = directory.join(STORE_DIRECTORY_NAME);
-            let was_overlay = is_overlay(&store_directory);
             begin_conversion(directory, inspection, retention)?;
             // Otherwise the log would write through its links.
             if was_overlay {

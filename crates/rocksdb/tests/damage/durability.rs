@@ -1,21 +1,14 @@
 //! What the kernel does not keep: directory entries and pages that were never synced, and blocks of a full volume.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::os::unix::fs::{DirEntryExt, FileExt};
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
-use std::{fs, slice};
 
-use coppicedb_storage::StorageError;
 use tempfile::TempDir;
 
-use crate::interception::{Call, intercept_calls, intercept_several_calls};
-use crate::{Fixture, SPACES, complete_checkpoint, truncate_file};
-
-/// Returns the path and the inode of each entry of `directory`.
-pub fn list_entries(directory: &Path) -> BTreeSet<(PathBuf, u64)> {
-    fs::read_dir(directory).unwrap().flatten().map(|entry| (entry.path(), entry.ino())).collect()
-}
+use crate::fixture::*;
+use crate::interception::*;
 
 #[test]
 fn test_directory_entry_of_each_needed_file_is_synced_before_a_write_is_reported_durable() {
@@ -29,13 +22,16 @@ fn test_directory_entry_of_each_needed_file_is_synced_before_a_write_is_reported
     };
     let mut fixture = Fixture { directory: TempDir::new_in("/dev/shm").unwrap(), expected: BTreeMap::new() };
     let root = fixture.directory.path().to_owned();
+    std::fs::create_dir_all(root.join("store/tables")).unwrap();
     let assert_synced = || {
         let is_needed = |(path, _): &(PathBuf, u64)| {
             let name = path.file_name().unwrap().to_string_lossy();
-            let has_suffix = [".segment", ".sst"].iter().any(|suffix| name.ends_with(suffix));
-            has_suffix || name.starts_with("MANIFEST") || ["log", "store", "checkpoint", "CURRENT"].contains(&&*name)
+            let has_suffix = [".segment", ".table", ".keys", ".manifest"].iter().any(|suffix| name.ends_with(suffix));
+            has_suffix
+                || name.starts_with("MANIFEST")
+                || ["log", "store", "tables", "checkpoint", "CURRENT"].contains(&&*name)
         };
-        for directory in [root.clone(), root.join("log"), root.join("store")] {
+        for directory in [root.clone(), root.join("log"), root.join("store"), root.join("store/tables")] {
             let entries = Vec::from_iter(list_entries(&directory).into_iter().filter(is_needed));
             let expected_entries = synced_entries.lock().unwrap().get(&directory).cloned().unwrap_or_default();
             assert!(entries.len() >= 2, "entries={entries:?}");
@@ -43,7 +39,7 @@ fn test_directory_entry_of_each_needed_file_is_synced_before_a_write_is_reported
         }
     };
     intercept_calls(libc::SYS_fsync, record_sync, || {
-        // Five checkpoints start no compaction, whose unfinished files nothing needs.
+        // Five checkpoints start no merge, whose unfinished files nothing needs.
         for checkpoint_count in [3, 2] {
             let mut opened = fixture.open_storage().unwrap();
             assert_synced();
@@ -61,50 +57,39 @@ fn test_directory_entry_of_each_needed_file_is_synced_before_a_write_is_reported
 }
 
 #[test]
-fn test_start_after_a_failed_sync_ignores_the_cached_pages_that_the_disk_lacks() {
-    const RECORD: &[u8] = b"record whose sync fails";
-    let fixture = Fixture::new();
-    // A segment, and the clean pages that the kernel keeps of it after its sync has failed.
-    let mut cached_file: Option<(PathBuf, Vec<u8>)> = None;
-    let mut has_failed = false;
-    let emulate_kernel = move |call: &Call| {
-        call.path.extension().filter(|extension| *extension == "segment")?;
-        let [_, address, size_bytes, offset, ..] = call.arguments.map(|argument| argument as usize);
+fn test_files_and_names_of_a_checkpoint_are_synced_before_its_manifest_is_written() {
+    let mut fixture = Fixture::new();
+    let tables_directory = fixture.directory.path().join("store/tables");
+    let unsynced_paths = Arc::new(Mutex::new(Vec::<PathBuf>::new()));
+    let checked_count = Arc::new(AtomicUsize::new(0));
+    let (paths, count) = (Arc::clone(&unsynced_paths), Arc::clone(&checked_count));
+    let mut synced_entries = list_entries(&tables_directory);
+    let track_call = move |call: &Call| {
+        let mut paths = paths.lock().unwrap();
         match call.number {
-            // The file system has no direct I/O.
-            libc::SYS_fcntl => (call.arguments[1] == libc::F_SETFL as u64).then_some(-libc::EINVAL as i64),
-            libc::SYS_fdatasync if !has_failed => {
-                let contents = fs::read(&call.path).unwrap();
-                let record_offset = contents.windows(RECORD.len()).position(|bytes| bytes == RECORD)?;
-                let file = fs::File::options().write(true).open(&call.path).unwrap();
-                file.write_all_at(&[0; 8_192], record_offset as u64 / 4_096 * 4_096).unwrap();
-                (cached_file, has_failed) = (Some((call.path.clone(), contents)), true);
-                Some(-libc::EIO as i64)
+            libc::SYS_fsync if call.path == tables_directory => synced_entries = list_entries(&tables_directory),
+            libc::SYS_fdatasync => paths.retain(|path| *path != call.path),
+            libc::SYS_pwrite64 if is_table_call(call) => {
+                if is_manifest_call(call) {
+                    let is_durable = paths.is_empty() && list_entries(&tables_directory) == synced_entries;
+                    count.fetch_add(usize::from(is_durable), Ordering::SeqCst);
+                }
+                paths.push(call.path.clone());
             }
-            libc::SYS_fadvise64 if call.arguments[3] == libc::POSIX_FADV_DONTNEED as u64 => {
-                cached_file.take_if(|(path, _)| *path == call.path);
-                None
-            }
-            libc::SYS_pread64 => {
-                let (_, contents) = cached_file.as_ref().filter(|(path, _)| *path == call.path)?;
-                // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
-                let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes) };
-                buffer.copy_from_slice(&contents[offset..][..size_bytes]);
-                Some(size_bytes as i64)
-            }
-            _ => None,
+            _ => {}
         }
+        None
     };
-    let call_numbers = [libc::SYS_fcntl, libc::SYS_fdatasync, libc::SYS_fadvise64, libc::SYS_pread64];
-    intercept_several_calls(&call_numbers, emulate_kernel, || {
+    intercept_several_calls(&[libc::SYS_fsync, libc::SYS_fdatasync, libc::SYS_pwrite64], track_call, || {
         let mut opened = fixture.open_storage().unwrap();
-        let sequence = opened.storage.append_record(|output| output.extend_from_slice(RECORD));
-        opened.run_jobs();
-        assert!(matches!(opened.storage.get_failure(), Some(StorageError::Io(_))));
-        assert!(opened.storage.get_synced_sequence() < sequence);
-        drop(opened);
-        // A start reports what it returns as durable.
-        assert!(fixture.open_storage().unwrap().recovery.records.is_empty());
+        checked_count.store(0, Ordering::SeqCst);
+        // Three more checkpoints start no merge.
+        for number in 1..=3 {
+            fixture.put_value(&mut opened, SPACES[0], number, vec![1]);
+            complete_checkpoint(&mut opened);
+            assert_eq!(checked_count.load(Ordering::SeqCst), 2 * usize::from(number));
+            assert_eq!(*unsynced_paths.lock().unwrap(), [] as [PathBuf; 0]);
+        }
     });
 }
 
@@ -115,28 +100,19 @@ fn test_start_is_repeated_if_another_program_takes_the_blocks_that_it_has_freed(
     let count = Arc::clone(&refusal_count);
     let refuse_two_writes = move |call: &Call| {
         let mut count = count.lock().unwrap();
-        let is_refused = *count < 2 && call.path.to_string_lossy().contains("MANIFEST");
+        let is_refused = *count < 2 && is_manifest_call(call);
         *count += usize::from(is_refused);
         is_refused.then_some(-libc::ENOSPC as i64)
     };
-    intercept_several_calls(&[libc::SYS_write], refuse_two_writes, || {
+    intercept_calls(libc::SYS_pwrite64, refuse_two_writes, || {
         assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
     });
     assert_eq!(*refusal_count.lock().unwrap(), 2);
 }
 
 #[test]
-#[should_panic(expected = "known issue 21")]
 fn test_store_opens_on_a_volume_without_a_free_block_or_a_reserve() {
     let fixture = Fixture::new();
-    let root = fixture.directory.path().to_owned();
-    truncate_file(&root.join("reserve"), 0);
-    // The log overwrites its segments with `pwrite64`, which needs no block.
-    let refuse_allocation = move |call: &Call| call.path.starts_with(&root).then_some(-libc::ENOSPC as i64);
-    let mut message = String::new();
-    intercept_several_calls(&[libc::SYS_write, libc::SYS_fallocate], refuse_allocation, || {
-        message = fixture.open_storage().err().map(|error| error.to_string()).unwrap_or_default();
-    });
-    assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
-    assert!(!message.contains("No space left on device"), "known issue 21: {message}");
+    truncate_file(&fixture.directory.path().join("reserve"), 0);
+    run_on_full_volume(fixture.directory.path(), || assert_opens_whole(&fixture));
 }

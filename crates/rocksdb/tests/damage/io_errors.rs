@@ -1,386 +1,159 @@
 //! System calls that fail, or return wrong bytes, on a store whose files are intact.
 
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::{fs, slice};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use coppicedb_rocksdb::{can_replace_store, find_recorded_damage};
-use coppicedb_storage::{OpenError, Opened, StorageError};
+use coppicedb_rocksdb::can_replace_store;
+use coppicedb_storage::{OpenError, StorageError};
 
-use crate::interception::{Call, intercept_calls};
-use crate::{Fixture, SPACES, STATE, complete_checkpoint, flip_bit, wait_until};
-
-pub const IO_ERROR: i64 = -libc::EIO as i64;
-
-pub fn is_scrubber_read(call: &Call) -> bool {
-    call.thread_name == "scrub"
-}
-
-/// Executes a `pread64`, and flips a bit in the middle of its result.
-pub fn read_wrong_bytes(call: &Call) -> i64 {
-    let [_, address, size_bytes, offset, ..] = call.arguments;
-    // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
-    let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes as usize) };
-    let read_bytes = fs::File::open(&call.path).unwrap().read_at(buffer, offset).unwrap();
-    buffer[read_bytes / 2] ^= 1;
-    read_bytes as i64
-}
-
-/// Waits for the end of the scrubber's pass. It fails the test on a report of damage.
-pub fn wait_for_clean_pass(fixture: &Fixture, opened: &mut Opened) {
-    let data_bytes: usize = fixture.expected.values().map(Vec::len).sum();
-    wait_until(opened, |opened| {
-        assert_eq!(opened.storage.take_damaged_ranges(), []);
-        opened.storage.get_statistics().scrubbed_bytes > 2 * data_bytes as u64
-    });
-    assert!(fixture.verify_contents(&mut opened.storage));
-}
-
-/// Returns the error that stops the node.
-pub fn wait_for_failure(opened: &mut Opened) -> StorageError {
-    wait_until(opened, |opened| opened.storage.get_failure().is_some());
-    opened.storage.get_failure().unwrap().clone()
-}
+use crate::fixture::*;
+use crate::interception::*;
 
 #[test]
-fn test_one_wrong_or_failed_read_of_the_scrubber_is_no_damage() {
-    for (failing_index, is_error) in (0..10).flat_map(|index| [(index, false), (index, true)]) {
+fn test_one_wrong_or_failed_read_of_a_start_a_request_or_the_scrubber_is_no_damage() {
+    for (failing_index, is_scrubber) in (0..20).map(|index| (index, false)).chain((0..10).map(|index| (index, true))) {
         let fixture = Fixture::new();
-        let mut indexes = 0..;
-        let handle_call = move |call: &Call| {
-            let should_fail = is_scrubber_read(call) && indexes.next() == Some(failing_index);
-            should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            wait_for_clean_pass(&fixture, &mut fixture.open_storage().unwrap());
-        });
+        for is_error in [false, true] {
+            let mut indexes = 0..;
+            let handle_call = move |call: &Call| {
+                let is_counted = is_table_call(call) && is_scrubber_read(call) == is_scrubber;
+                let should_fail = is_counted && indexes.next() == Some(failing_index);
+                should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
+            };
+            intercept_calls(libc::SYS_pread64, handle_call, || {
+                let mut opened = fixture.open_storage().unwrap();
+                assert!(
+                    opened.recovery.checkpoint_state == Some(STATE) && fixture.verify_contents(&mut opened.storage)
+                );
+                assert_eq!(opened.storage.take_damaged_ranges(), []);
+                if is_scrubber {
+                    wait_for_clean_pass(&fixture, &mut opened);
+                }
+            });
+        }
     }
 }
 
 #[test]
-fn test_block_that_passes_its_checksum_again_is_not_overwritten() {
+fn test_unreadable_sector_costs_the_keys_of_its_blocks_and_stops_no_node() {
     let fixture = Fixture::new();
-    let path = fixture.get_newest_table();
-    let expected = fs::read(&path).unwrap();
-    let offsets = [10_000, 50_000];
-    offsets.into_iter().for_each(|offset| flip_bit(&path, offset));
-    let mut opened = fixture.open_storage().unwrap();
-    let mut ranges = Vec::new();
-    wait_until(&mut opened, |opened| {
-        ranges.extend(opened.storage.take_damaged_ranges());
-        ranges.len() == 2
-    });
-    flip_bit(&path, offsets[0]);
-    ranges.iter().for_each(|range| opened.storage.discard_damaged_range(range.id));
-    wait_until(&mut opened, |_| fs::read(&path).unwrap()[50_001..50_400] != expected[50_001..50_400]);
-    assert!(fs::read(&path).unwrap()[..30_000] == expected[..30_000]);
-}
-
-#[test]
-fn test_outage_of_the_device_stops_the_node_and_keeps_the_store() {
-    let fixture = Fixture::new();
-    let is_total_outage = Arc::new(AtomicBool::new(false));
-    let flag = Arc::clone(&is_total_outage);
-    // The metadata of the files is readable, so the scrubber does not rewrite them.
-    let handle_call = move |call: &Call| {
-        let is_data_read = is_scrubber_read(call) && call.arguments[2] > 8_000 && call.arguments[3] < 100_000;
-        (is_data_read || flag.load(Ordering::SeqCst)).then_some(IO_ERROR)
-    };
-    intercept_calls(libc::SYS_pread64, handle_call, || {
-        wait_for_failure(&mut fixture.open_storage().unwrap());
-        is_total_outage.store(true, Ordering::SeqCst);
-        let error = fixture.open_storage().err();
-        assert!(matches!(error, Some(OpenError::Io(_))), "error={error:?}");
-        assert!(can_replace_store(fixture.directory.path()).is_err());
-        is_total_outage.store(false, Ordering::SeqCst);
-    });
-    assert_eq!(find_recorded_damage(fixture.directory.path()), None);
-    wait_for_clean_pass(&fixture, &mut fixture.open_storage().unwrap());
-    assert!(fixture.list_files("DAMAGED").is_empty() && fixture.list_files(".unreadable").is_empty());
-}
-
-#[test]
-fn test_one_wrong_or_failed_read_does_not_make_a_start_report_damage() {
-    for (failing_index, is_error) in (0..20).flat_map(|index| [(index, false), (index, true)]) {
-        let fixture = Fixture::new();
-        let mut indexes = 0..;
-        let handle_call = move |call: &Call| {
-            let should_fail = !is_scrubber_read(call) && indexes.next() == Some(failing_index);
-            should_fail.then(|| if is_error { IO_ERROR } else { read_wrong_bytes(call) })
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            let mut opened = fixture.open_storage().unwrap_or_else(|error| panic!("index={failing_index}: {error}"));
-            assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
-            wait_until(&mut opened, |opened| fixture.verify_contents(&mut opened.storage));
-            assert_eq!(opened.storage.take_damaged_ranges(), []);
-        });
-    }
-}
-
-#[test]
-fn test_unreadable_sector_costs_the_keys_of_its_blocks() {
-    let fixture = Fixture::new();
-    let inode = fixture.get_newest_table().metadata().unwrap().ino();
+    let table_path = fixture.get_newest_table();
+    let inode = table_path.metadata().unwrap().ino();
     let handle_call = move |call: &Call| {
         let [_, _, size_bytes, offset, ..] = call.arguments;
         let is_table = call.path.metadata().is_ok_and(|metadata| metadata.ino() == inode);
         (is_table && offset < 24_576 && offset + size_bytes > 20_480).then_some(IO_ERROR)
     };
     intercept_calls(libc::SYS_pread64, handle_call, || {
-        wait_for_failure(&mut fixture.open_storage().unwrap());
         let mut opened = fixture.open_storage().unwrap();
         let key_count = fixture.repair_until_readable(&mut opened);
-        assert!((1..80).contains(&key_count), "key_count={key_count}");
+        assert!((1..2 * MAX_BLOCK_KEY_COUNT).contains(&key_count), "key_count={key_count}");
+        wait_until(&mut opened, |_| !table_path.exists());
         assert_eq!(fixture.list_files(".unreadable")[0].metadata().unwrap().ino(), inode);
     });
 }
 
 #[test]
-fn test_failed_sync_of_the_manifest_leaves_a_store_that_opens() {
-    // A checkpoint syncs the manifest and its copy to reserve a file number, and to add the file.
-    for failing_index in 0..4 {
+fn test_outage_of_the_device_stops_the_node_and_loses_no_key() {
+    let fixture = Fixture::new();
+    let is_outage = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_outage);
+    let handle_call = move |_: &Call| flag.load(Ordering::SeqCst).then_some(IO_ERROR);
+    intercept_calls(libc::SYS_pread64, handle_call, || {
+        let mut opened = fixture.open_storage().unwrap();
+        is_outage.store(true, Ordering::SeqCst);
+        wait_until(&mut opened, |opened| {
+            opened.storage.get_uncached(SPACES[0], &create_key(1));
+            assert_eq!(opened.storage.take_damaged_ranges(), []);
+            opened.storage.get_failure().is_some()
+        });
+        assert!(matches!(opened.storage.get_failure(), Some(StorageError::Io(_))));
+        drop(opened);
+        assert!(matches!(fixture.open_storage(), Err(OpenError::Io(_))));
+        assert!(can_replace_store(fixture.directory.path()).is_err());
+    });
+    is_outage.store(false, Ordering::SeqCst);
+    wait_for_clean_pass(&fixture, &mut fixture.open_storage().unwrap());
+    assert!(fixture.list_files(".unreadable").is_empty());
+}
+
+#[test]
+fn test_failed_sync_of_a_checkpoint_stops_the_node_and_leaves_a_store_that_opens() {
+    // A checkpoint syncs its table, its key file, their directory and both files of the manifest.
+    for failing_index in 0..5 {
         let fixture = Fixture::new();
         let is_armed = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&is_armed);
         let mut indexes = 0..;
         let handle_call = move |call: &Call| {
-            let is_manifest = call.path.to_string_lossy().contains("MANIFEST");
-            (is_manifest && flag.load(Ordering::SeqCst) && indexes.next() == Some(failing_index)).then_some(IO_ERROR)
+            let is_counted = flag.load(Ordering::SeqCst) && (is_table_call(call) || call.path.ends_with("tables"));
+            (is_counted && indexes.next() == Some(failing_index)).then_some(IO_ERROR)
         };
-        intercept_calls(libc::SYS_fdatasync, handle_call, || {
+        intercept_several_calls(&[libc::SYS_fsync, libc::SYS_fdatasync], handle_call, || {
             let mut opened = fixture.open_storage().unwrap();
             is_armed.store(true, Ordering::SeqCst);
+            let key = (SPACES[0], create_key(1));
+            opened.storage.put(key.0, &key.1, &fixture.expected[&key]);
             opened.storage.begin_checkpoint(STATE).unwrap();
             assert!(matches!(wait_for_failure(&mut opened), StorageError::Io(_)));
         });
-        assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
+        assert_opens_whole(&fixture);
     }
 }
 
-/// Fails one call of a compaction, and writes checkpoints until one has merged the first files or the node stops.
-fn fail_compaction_call(call_number: libc::c_long, error_number: i32) -> Option<StorageError> {
+#[test]
+fn test_failed_reads_during_checkpoints_leave_no_damage() {
     let mut fixture = Fixture::new();
-    let table_path = fixture.get_newest_table();
-    let call_count = Arc::new(AtomicUsize::new(0));
-    let counter = Arc::clone(&call_count);
+    let is_armed = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_armed);
     let handle_call = move |call: &Call| {
-        // The table set reads only the ends of the files.
-        let is_compaction =
-            call.thread_name.starts_with("compact") && call.arguments[3] == 0 && call.arguments[2] > 4_096;
-        (is_compaction && counter.fetch_add(1, Ordering::SeqCst) == 0).then_some(-i64::from(error_number))
+        (flag.load(Ordering::SeqCst) && is_table_call(call) && !is_scrubber_read(call)).then_some(IO_ERROR)
     };
-    let mut failure = None;
-    intercept_calls(call_number, handle_call, || {
-        let mut opened = fixture.open_storage().unwrap();
-        let mut numbers = 0..15;
-        wait_until(&mut opened, |opened| {
-            if !opened.storage.is_checkpoint_running()
-                && let Some(number) = numbers.next()
-            {
-                fixture.put_value(opened, SPACES[0], number, vec![9]);
-                opened.storage.begin_checkpoint(STATE);
-            }
-            failure = opened.storage.get_failure().cloned();
-            failure.is_some() || (!table_path.exists() && !opened.storage.is_checkpoint_running())
-        });
-        if failure.is_none() {
-            complete_checkpoint(&mut opened);
-            assert!(fixture.verify_contents(&mut opened.storage));
-        }
-    });
-    assert!(call_count.load(Ordering::SeqCst) > 0);
-    failure
-}
-
-#[test]
-fn test_failed_call_of_a_compaction_is_retried_or_stops_the_node() {
-    assert_eq!(fail_compaction_call(libc::SYS_pread64, libc::EIO), None);
-    assert_eq!(fail_compaction_call(libc::SYS_pwrite64, libc::EDQUOT), None);
-    assert!(matches!(fail_compaction_call(libc::SYS_pwrite64, libc::EIO), Some(StorageError::Io(_))));
-}
-
-/// Returns a fixture whose log has three batches after its checkpoint.
-fn create_log_fixture() -> Fixture {
-    let fixture = Fixture::new();
-    let mut opened = fixture.open_storage().unwrap();
-    opened.storage.enable_marker();
-    for record in LOG_RECORDS {
-        opened.storage.append_record(|output| output.extend_from_slice(record));
-        opened.run_jobs();
-    }
-    fixture
-}
-
-const LOG_RECORDS: [&[u8]; 3] = [b"first record", b"second record", b"third record"];
-
-/// Returns the segment that has `record`, and its offset.
-fn find_record(fixture: &Fixture, record: &[u8]) -> (PathBuf, u64) {
-    let search_file = |path: PathBuf| {
-        let offset = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record)?;
-        Some((path, offset as u64))
-    };
-    let entries = fs::read_dir(fixture.directory.path().join("log")).unwrap();
-    entries.map(|entry| entry.unwrap().path()).find_map(search_file).unwrap()
-}
-
-fn is_segment_read(call: &Call) -> bool {
-    call.path.extension().is_some_and(|extension| extension == "segment")
-}
-
-#[test]
-fn test_one_read_of_the_log_that_returns_zeros_loses_no_record() {
-    for failing_index in 0..12 {
-        let fixture = create_log_fixture();
-        fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
-        let mut indexes = 0..;
-        let handle_call = move |call: &Call| {
-            let [_, address, size_bytes, ..] = call.arguments;
-            (is_segment_read(call) && indexes.next() == Some(failing_index)).then(|| {
-                // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
-                unsafe { (address as *mut u8).write_bytes(0, size_bytes as usize) };
-                size_bytes as i64
-            })
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            assert_eq!(fixture.open_storage().unwrap().recovery.records, LOG_RECORDS, "index={failing_index}");
-        });
-    }
-}
-
-#[test]
-fn test_unreadable_sectors_of_the_log_are_damage_only_in_two_blocks_of_a_needed_frame() {
-    for (is_needed, block_count) in [(false, 1), (true, 1), (true, 2)] {
-        let fixture = create_log_fixture();
-        let (path, record_offset) = find_record(&fixture, LOG_RECORDS[1]);
-        let sector_offset = if is_needed { record_offset } else { path.metadata().unwrap().len() - 1 };
-        let unreadable_path = path.clone();
-        let handle_call = move |call: &Call| {
-            let [_, _, size_bytes, offset, ..] = call.arguments;
-            let is_hit =
-                (0..block_count).any(|index| (offset..offset + size_bytes).contains(&(sector_offset + index * 4_096)));
-            (call.path == unreadable_path && is_hit).then_some(IO_ERROR)
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || match fixture.open_storage() {
-            Err(error) => assert!(block_count == 2 && matches!(error, OpenError::Damaged(_)), "error={error}"),
-            Ok(mut opened) => {
-                assert!(block_count == 1 && opened.recovery.records == LOG_RECORDS);
-                complete_checkpoint(&mut opened);
-                wait_until(&mut opened, |_| !path.exists());
-            }
-        });
-    }
-}
-
-#[test]
-fn test_unused_segment_that_is_wholly_unreadable_is_removed() {
-    let fixture = create_log_fixture();
-    let path = fixture.directory.path().join("log/00000999.segment");
-    fs::write(&path, vec![0; 4 << 20]).unwrap();
-    let unreadable_path = path.clone();
-    intercept_calls(
-        libc::SYS_pread64,
-        move |call| (call.path == unreadable_path).then_some(IO_ERROR),
-        || {
-            let mut opened = fixture.open_storage().unwrap();
-            assert_eq!(opened.recovery.records, LOG_RECORDS);
-            wait_until(&mut opened, |_| !path.exists());
-        },
-    );
-}
-
-#[test]
-fn test_one_read_of_the_manifest_that_ends_early_loses_no_checkpoint() {
-    let fixture = Fixture::new();
-    let mut indexes = 0..;
-    let handle_call = move |call: &Call| {
-        let [descriptor, address, size_bytes, ..] = call.arguments;
-        if !call.path.to_string_lossy().contains("MANIFEST") {
-            return None;
-        }
-        match indexes.next() {
-            // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
-            Some(0) => {
-                Some(unsafe { libc::read(descriptor as i32, address as *mut _, size_bytes as usize) } as i64 - 9)
-            }
-            _ => None,
-        }
-    };
-    intercept_calls(libc::SYS_read, handle_call, || {
-        assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
-    });
-    assert!(fixture.list_files("saved-").is_empty());
-}
-
-#[test]
-fn test_unreadable_end_of_the_log_is_damage_after_a_reboot() {
-    for first_record in [LOG_RECORDS[0], LOG_RECORDS[2]] {
-        let fixture = create_log_fixture();
-        fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
-        let (path, record_offset) = find_record(&fixture, first_record);
-        // The first record follows the frame of the start, so the whole segment is unreadable then.
-        let first_offset = if first_record == LOG_RECORDS[0] { 0 } else { record_offset };
-        let unreadable_path = path.clone();
-        let handle_call = move |call: &Call| {
-            (call.path == unreadable_path && call.arguments[2] + call.arguments[3] > first_offset).then_some(IO_ERROR)
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            assert!(matches!(fixture.open_storage(), Err(OpenError::Damaged(_))));
-        });
-        assert!(path.with_extension("unreadable").exists());
-    }
-}
-
-#[test]
-fn test_failed_read_of_the_metadata_never_returns_the_previous_checkpoint() {
-    for failing_index in 0..10 {
-        let fixture = Fixture::new();
-        let copy_path = fixture.directory.path().join("log/checkpoint");
-        let previous_copy = fs::read(&copy_path).unwrap();
-        let mut opened = fixture.open_storage().unwrap();
-        opened.run_jobs();
-        opened.storage.begin_checkpoint("new state".into()).unwrap();
-        opened.checkpoint_worker.run(opened.storage.take_checkpoint_job().unwrap());
-        drop(opened);
-        fs::rename(&copy_path, copy_path.with_extension("pending")).unwrap();
-        fs::write(&copy_path, previous_copy).unwrap();
-        let mut indexes = 0..;
-        let handle_call = move |call: &Call| {
-            // The metadata is in the first block of the last table.
-            let is_first_block =
-                call.path.extension().is_some_and(|extension| extension == "sst") && call.arguments[3] == 0;
-            (is_first_block && !is_scrubber_read(call) && indexes.next() == Some(failing_index)).then_some(IO_ERROR)
-        };
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            let state = fixture.open_storage().unwrap().recovery.checkpoint_state;
-            assert_eq!(state.unwrap(), "new state", "index={failing_index}");
-        });
-    }
-}
-
-#[test]
-fn test_failed_reads_of_new_checkpoints_record_no_damage() {
-    let fixture = Fixture::new();
-    for _ in 0..2 {
-        let handle_call = |call: &Call| call.path.ends_with("checkpoint.partial").then_some(IO_ERROR);
-        intercept_calls(libc::SYS_pread64, handle_call, || {
-            let mut opened = fixture.open_storage().unwrap();
-            opened.storage.begin_checkpoint(STATE).unwrap();
-            wait_for_failure(&mut opened);
-        });
-    }
-    assert_eq!(find_recorded_damage(fixture.directory.path()), None);
-}
-
-#[test]
-fn test_unreadable_start_of_an_unused_segment_is_harmless_after_a_reboot() {
-    let fixture = create_log_fixture();
-    fs::remove_dir_all(fixture.directory.path().join("markers")).unwrap();
-    let path = fixture.directory.path().join("log/00000999.segment");
-    fs::write(&path, vec![0; 64 << 10]).unwrap();
-    let handle_call = move |call: &Call| (call.path == path && call.arguments[3] == 0).then_some(IO_ERROR);
     intercept_calls(libc::SYS_pread64, handle_call, || {
-        assert_eq!(fixture.open_storage().unwrap().recovery.records, LOG_RECORDS);
+        let mut opened = fixture.open_storage().unwrap();
+        is_armed.store(true, Ordering::SeqCst);
+        for version in 2..4 {
+            // A checkpoint reads samples of the values that it replaces.
+            (0..KEY_COUNT).for_each(|number| fixture.put_value(&mut opened, SPACES[1], number, vec![version]));
+            complete_checkpoint(&mut opened);
+        }
     });
+    assert_opens_whole(&fixture);
+}
+
+#[test]
+fn test_failed_call_of_a_merge_is_retried_or_stops_the_node() {
+    for (call_number, error_number, is_retried) in [
+        (libc::SYS_pread64, libc::EIO, true),
+        (libc::SYS_pwrite64, libc::ENOSPC, true),
+        (libc::SYS_pwrite64, libc::EDQUOT, true),
+        (libc::SYS_pwrite64, libc::EIO, false),
+        (libc::SYS_fdatasync, libc::EIO, false),
+    ] {
+        let fixture = Fixture::new();
+        let oldest_path = fixture.list_files(".table").remove(0);
+        let has_failed = Arc::new(AtomicBool::new(false));
+        let flag = Arc::clone(&has_failed);
+        let fail_once = move |call: &Call| {
+            (call.thread_name == "merge" && !flag.swap(true, Ordering::SeqCst)).then_some(-error_number as i64)
+        };
+        intercept_calls(call_number, fail_once, || {
+            let mut opened = fixture.open_storage().unwrap();
+            // No value changes, because the failure can come before the last checkpoint.
+            let key = (SPACES[0], create_key(1));
+            for _ in 0..MERGED_CHECKPOINT_COUNT {
+                opened.storage.put(key.0, &key.1, &fixture.expected[&key]);
+                opened.storage.begin_checkpoint(STATE);
+                opened.run_jobs();
+            }
+            if is_retried {
+                wait_until(&mut opened, |_| !oldest_path.exists());
+            } else {
+                assert!(matches!(wait_for_failure(&mut opened), StorageError::Io(_)));
+            }
+        });
+        assert!(has_failed.load(Ordering::SeqCst));
+        assert_opens_whole(&fixture);
+    }
 }

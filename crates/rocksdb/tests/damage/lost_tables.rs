@@ -2,22 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use coppicedb_model::{Key, KeyRange};
-use coppicedb_rocksdb::create_overlay;
-use coppicedb_storage::{OpenError, SpaceId, Storage};
-use tempfile::TempDir;
+use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_rocksdb::can_replace_store;
+use coppicedb_storage::{DamagedRange, SpaceId, Storage, StorageError};
 
-use crate::interception::{Call, intercept_calls, intercept_several_calls};
-use crate::metadata_copies::wait_for_metadata_files;
-use crate::table_repair::{erase_bytes, merge_table};
-use crate::{Fixture, KEY_COUNT, SPACES, STATE, complete_checkpoint, create_key, truncate_file, wait_until};
+use crate::fixture::*;
+use crate::interception::run_on_full_volume;
 
 /// Checkpoints new values for `numbers` in the second space, and returns the path of that table.
 fn write_table(fixture: &mut Fixture, numbers: impl Iterator<Item = u16>, value_bytes: usize) -> PathBuf {
     let mut opened = fixture.open_storage().unwrap();
-    let value = vec![fixture.list_files(".sst").len() as u8; value_bytes];
+    let value = vec![fixture.list_files(".table").len() as u8; value_bytes];
     numbers.for_each(|number| fixture.put_value(&mut opened, SPACES[1], number, value.clone()));
     complete_checkpoint(&mut opened);
     fixture.get_newest_table()
@@ -34,7 +31,7 @@ fn create_keys(numbers: impl Iterator<Item = u16>) -> BTreeSet<(SpaceId, Key)> {
 }
 
 #[test]
-fn test_missing_or_truncated_checkpoint_or_compaction_never_changes_a_result_and_is_merged_after_its_repair() {
+fn test_missing_or_truncated_checkpoint_or_merge_never_changes_a_result_and_is_rewritten_after_its_repair() {
     for (is_merged, size_bytes) in [false, true]
         .into_iter()
         .flat_map(|is_merged| [None, Some(0), Some(10), Some(50_000)].map(|size_bytes| (is_merged, size_bytes)))
@@ -42,15 +39,9 @@ fn test_missing_or_truncated_checkpoint_or_compaction_never_changes_a_result_and
         let mut fixture = Fixture::new();
         if is_merged {
             let (table_path, mut opened) = (fixture.get_newest_table(), fixture.open_storage().unwrap());
-            merge_table(&mut fixture, &mut opened, &table_path);
-            wait_for_metadata_files(&fixture, &mut opened);
-            drop(opened);
-            // The close can have interrupted a further compaction.
-            drop(fixture.open_storage().unwrap());
+            fixture.merge_table(&mut opened, &table_path);
         }
-        let mut paths = fixture.list_files(".sst");
-        paths.retain(|path| path.with_extension("metadata").exists() && path.metadata().unwrap().len() > 100_000);
-        let path = paths.pop().unwrap();
+        let path = fixture.list_live_tables().into_iter().rfind(|path| measure_file(path) > 60_000).unwrap();
         size_bytes.map_or_else(|| fs::remove_file(&path).unwrap(), |size_bytes| truncate_file(&path, size_bytes));
         // The first process stops before it has logged the loss.
         assert!(!fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
@@ -59,9 +50,29 @@ fn test_missing_or_truncated_checkpoint_or_compaction_never_changes_a_result_and
         let key_count = fixture.repair_until_readable(&mut opened);
         assert!(size_bytes != Some(50_000) || key_count < fixture.expected.len() - 50, "key_count={key_count}");
         complete_checkpoint(&mut opened);
-        if !is_merged {
-            merge_table(&mut fixture, &mut opened, &path);
-        }
+        wait_until(&mut opened, |_| !path.with_extension("keys").exists());
+        drop(opened);
+        assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
+    }
+}
+
+#[test]
+fn test_missing_or_truncated_files_of_a_table_never_change_a_result() {
+    let faults: [fn(&Path); 5] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| truncate_file(path, 100_000),
+        |path| ["table", "keys"].into_iter().for_each(|name| fs::remove_file(path.with_extension(name)).unwrap()),
+        |path| fs::remove_file(path.with_extension("keys")).unwrap(),
+        |path| ["table", "keys"].into_iter().for_each(|name| truncate_file(&path.with_extension(name), 0)),
+    ];
+    for inject_fault in faults {
+        let fixture = Fixture::new();
+        let table_path = fixture.get_newest_table();
+        inject_fault(&table_path);
+        let mut opened = fixture.open_storage().unwrap();
+        fixture.repair_until_readable(&mut opened);
+        complete_checkpoint(&mut opened);
+        wait_until(&mut opened, |_| !table_path.exists() && !table_path.with_extension("keys").exists());
         drop(opened);
         assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage));
     }
@@ -85,94 +96,40 @@ fn test_missing_tables_lose_only_the_keys_that_no_newer_table_decides() {
 }
 
 #[test]
-fn test_keys_that_a_snapshot_reads_in_a_damaged_block_are_lost_although_they_were_overwritten() {
+fn test_snapshot_fails_on_a_damaged_block_whose_keys_were_overwritten_also_after_the_repair() {
     let mut fixture = Fixture::new();
     let path = write_table(&mut fixture, 0..5, 400);
     let mut opened = fixture.open_storage().unwrap();
-    let _snapshot = opened.storage.create_snapshot(SpaceId::ALL);
+    let snapshot = opened.storage.create_snapshot(SpaceId::ALL);
     (0..4).for_each(|number| fixture.put_value(&mut opened, SPACES[1], number, vec![8]));
     complete_checkpoint(&mut opened);
     erase_bytes(&path, 0..100);
-    // Its key is in the same block, so this read starts the inspection.
-    opened.storage.get_uncached(SPACES[1], &create_key(4));
-    wait_until(&mut opened, |opened| take_lost_keys(&mut opened.storage) == create_keys(0..5));
+    assert_eq!(fixture.repair_until_readable(&mut opened), 1);
+    complete_checkpoint(&mut opened);
+    let result = snapshot.scan(SPACES[1], &KeyRange::ALL, Direction::Forward, &mut |_, _| true);
+    assert!(matches!(result, Err(StorageError::Damaged(_))), "result={result:?}");
 }
 
 #[test]
-fn test_missing_table_with_over_4096_keys_is_one_report_of_only_those() {
+fn test_missing_table_with_over_4096_keys_reports_only_those() {
     let mut fixture = Fixture::new();
     let numbers = (0..10_000).step_by(2);
     fs::remove_file(write_table(&mut fixture, numbers.clone(), 120)).unwrap();
     let mut opened = fixture.open_storage().unwrap();
     assert_eq!(take_lost_keys(&mut opened.storage), create_keys(numbers));
-    assert_eq!(opened.storage.get_statistics().damaged_range_count, 1);
+    // One report covers up to 64 blocks.
+    assert_eq!(opened.storage.get_statistics().damaged_range_count, 2);
 }
 
 #[test]
-fn test_overlay_reads_every_key_but_those_of_a_missing_table() {
-    let mut source = Fixture::new();
+fn test_missing_table_on_a_full_volume_costs_only_its_keys() {
+    let mut fixture = Fixture::new();
     let numbers = (0..KEY_COUNT).step_by(5);
-    let path = write_table(&mut source, numbers.clone(), 400);
-    fs::remove_file(&path).unwrap();
-    let overlay = Fixture { directory: TempDir::new().unwrap(), expected: source.expected.clone() };
-    let _lock = create_overlay(source.directory.path(), overlay.directory.path()).unwrap();
-    let mut storage = overlay.open_storage().unwrap().storage;
-    let lost_keys = take_lost_keys(&mut storage);
-    assert_eq!(lost_keys, create_keys(numbers));
-    for ((space, key), expected) in source.expected.iter().filter(|(key, _)| !lost_keys.contains(key)) {
-        assert_eq!(storage.get_uncached(*space, key).as_deref(), Some(&expected[..]));
-    }
-    assert!(!path.exists());
-}
-
-fn is_damaged_without_table_space(fixture: &Fixture) -> bool {
-    let refuse_allocation = |call: &Call| (call.path.extension()? == "sst").then_some(-libc::ENOSPC as i64);
-    let mut is_damaged = false;
-    intercept_calls(libc::SYS_fallocate, refuse_allocation, || {
-        is_damaged = matches!(fixture.open_storage(), Err(OpenError::Damaged(_)));
+    fs::remove_file(write_table(&mut fixture, numbers.clone(), 400)).unwrap();
+    run_on_full_volume(fixture.directory.path(), || {
+        assert_eq!(take_lost_keys(&mut fixture.open_storage().unwrap().storage), create_keys(numbers.clone()));
     });
-    is_damaged
-}
-
-#[test]
-fn test_missing_table_is_recreated_only_once_the_disk_has_its_space() {
-    let fixture = Fixture::new();
-    fs::remove_file(fixture.get_newest_table()).unwrap();
-    assert!(is_damaged_without_table_space(&fixture));
-    fixture.repair_until_readable(&mut fixture.open_storage().unwrap());
-}
-
-#[test]
-fn test_truncated_manifest_on_a_full_disk_costs_nothing_once_there_is_space() {
-    // A full disk refuses new blocks, and it can also refuse the second names that protect the manifests.
-    let allocations = [libc::SYS_write, libc::SYS_fallocate];
-    let with_links = [libc::SYS_write, libc::SYS_fallocate, libc::SYS_linkat];
-    for call_numbers in [&allocations[..], &with_links, &[libc::SYS_linkat]] {
-        let fixture = Fixture::new();
-        let (root, table_paths) = (fixture.directory.path().to_owned(), fixture.list_files(".sst"));
-        let manifest_path = &fixture.list_files("MANIFEST")[0];
-        truncate_file(manifest_path, manifest_path.metadata().unwrap().len() - 5);
-        let refuse_allocation = move |call: &Call| {
-            let is_refused = call.number == libc::SYS_linkat || call.path.starts_with(&root);
-            is_refused.then_some(-libc::ENOSPC as i64)
-        };
-        intercept_several_calls(call_numbers, refuse_allocation, || {
-            for _ in 0..2 {
-                let error = fixture.open_storage().err();
-                assert!(!matches!(error, Some(OpenError::Damaged(_))), "calls={call_numbers:?}, error={error:?}");
-            }
-        });
-        assert_eq!(fixture.list_files(".sst"), table_paths);
-        crate::table_repair::assert_opens_whole(&fixture);
-    }
-}
-
-#[test]
-fn test_missing_table_on_a_full_disk_is_repaired_by_replacing_the_store() {
-    let fixture = Fixture::new();
-    fs::remove_file(fixture.get_newest_table()).unwrap();
-    assert!(is_damaged_without_table_space(&fixture));
-    fixture.assert_store_is_refilled();
+    assert_eq!(fixture.repair_until_readable(&mut fixture.open_storage().unwrap()), numbers.len());
 }
 
 #[test]
@@ -185,9 +142,7 @@ fn test_missing_table_beyond_the_key_budget_is_repaired_by_key_ranges() {
     }
     complete_checkpoint(&mut opened);
     drop(opened);
-    // The close can have interrupted a compaction, whose unfinished output has no metadata file.
-    let path = fixture.list_files(".metadata").into_iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    fs::remove_file(path.with_extension("sst")).unwrap();
+    fs::remove_file(fixture.list_live_tables().into_iter().max_by_key(|path| measure_file(path)).unwrap()).unwrap();
     let ranges = fixture.open_storage().unwrap().storage.take_damaged_ranges();
     assert!(ranges.iter().any(|range| range.keys.is_none()));
     wait_until(&mut fixture.open_storage().unwrap(), |opened| {
@@ -201,4 +156,37 @@ fn test_missing_table_beyond_the_key_budget_is_repaired_by_key_ranges() {
             is_readable
         })
     });
+}
+
+#[test]
+fn test_upgrade_of_a_directory_without_its_store_still_reports_every_key() {
+    let fixture = Fixture::new();
+    fixture.list_files("").into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    let copy_path = fixture.directory.path().join("log/checkpoint");
+    let current_copy = fs::read(&copy_path).unwrap();
+    // The metadata starts with its version. It ends with a checksum, and so does the copy.
+    let mut older_copy = current_copy[..current_copy.len() - 16].to_vec();
+    older_copy[0] -= 1;
+    (0..2).for_each(|_| older_copy.extend(xxhash_rust::xxh3::xxh3_64(&older_copy).to_le_bytes()));
+    fs::write(&copy_path, older_copy).unwrap();
+    for _ in 0..2 {
+        assert_eq!(fixture.open_storage().unwrap().storage.take_damaged_ranges(), [DamagedRange::ALL]);
+        assert_eq!(fs::read(&copy_path).unwrap(), current_copy);
+    }
+}
+
+#[test]
+fn test_directory_without_its_store_keeps_the_state_and_reports_every_key_until_a_checkpoint() {
+    let fixture = Fixture::new();
+    fixture.remove_store();
+    assert!(can_replace_store(fixture.directory.path()).unwrap());
+    for should_checkpoint in [false, true] {
+        let mut opened = fixture.open_storage().unwrap();
+        assert_eq!(opened.recovery.checkpoint_state, Some(STATE));
+        assert_eq!(opened.storage.take_damaged_ranges(), [DamagedRange::ALL]);
+        if should_checkpoint {
+            complete_checkpoint(&mut opened);
+        }
+    }
+    assert_eq!(fixture.open_storage().unwrap().storage.take_damaged_ranges(), []);
 }

@@ -1,20 +1,11 @@
-//! Recovery and repair through an overlay, and a file system without hard links.
+//! Recovery and repair through an overlay.
 
-use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
 
 use coppicedb_rocksdb::create_overlay;
 use tempfile::TempDir;
 
-use crate::interception::intercept_calls;
-use crate::table_repair::{erase_bytes, find_metadata_block};
-use crate::{Fixture, complete_checkpoint};
-
-fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
-    let entries = ["", "log", "store"].into_iter().flat_map(|name| fs::read_dir(directory.join(name)).unwrap());
-    entries.map(|entry| entry.unwrap().path()).filter_map(|path| Some((path.clone(), fs::read(path).ok()?))).collect()
-}
+use crate::fixture::*;
 
 #[test]
 fn test_recovery_and_repair_of_an_overlay_change_no_file_of_its_source() {
@@ -27,11 +18,11 @@ fn test_recovery_and_repair_of_an_overlay_change_no_file_of_its_source() {
     assert!(error.to_string().contains("another process"), "error={error}");
     drop(opened);
     let table_path = source.get_newest_table();
-    erase_bytes(&table_path, find_metadata_block(&table_path, "rocksdb.index"));
-    erase_bytes(&source.list_files("MANIFEST")[0], 0..100);
+    erase_bytes(&table_path, source.find_table_record(&table_path).data_bytes..measure_file(&table_path));
+    erase_bytes(&source.list_manifests()[0], 0..100);
     fs::write(source.directory.path().join("log/checkpoint.pending"), b"torn").unwrap();
-    // RocksDB deletes a table that its manifest lacks, and one of this size would become a spare.
-    fs::write(table_path.with_file_name("000002.sst"), vec![1; 5 << 20]).unwrap();
+    // A start deletes a table that its manifest lacks, and one of this size would become a spare.
+    fs::write(table_path.with_file_name("999.table"), vec![1; 5 << 20]).unwrap();
     let expected_files = read_files(source.directory.path());
 
     let _lock = create_overlay(source.directory.path(), overlay.directory.path()).unwrap();
@@ -44,11 +35,30 @@ fn test_recovery_and_repair_of_an_overlay_change_no_file_of_its_source() {
 }
 
 #[test]
-fn test_start_without_hard_links_names_that_requirement() {
-    let fixture = Fixture { directory: TempDir::new().unwrap(), expected: BTreeMap::new() };
-    intercept_calls(
-        libc::SYS_linkat,
-        |_| Some(-libc::EPERM as i64),
-        || assert!(fixture.open_storage().err().unwrap().to_string().contains("a file system with hard links")),
-    );
+fn test_overlay_reads_all_but_the_lost_keys_and_changes_no_file_of_its_source() {
+    let mut source = Fixture::new();
+    let mut opened = source.open_storage().unwrap();
+    [3, 90].into_iter().for_each(|number| source.put_value(&mut opened, SPACES[0], number, vec![9]));
+    complete_checkpoint(&mut opened);
+    drop(opened);
+    let table_path = source.get_newest_table();
+    fs::remove_file(&table_path).unwrap();
+    truncate_file(&source.list_files(".manifest")[0], 10);
+    fs::write(table_path.with_file_name("999.table"), vec![1; 5 << 20]).unwrap();
+    let expected_files = read_files(source.directory.path());
+
+    let overlay = Fixture { directory: TempDir::new().unwrap(), expected: source.expected.clone() };
+    let _lock = create_overlay(source.directory.path(), overlay.directory.path()).unwrap();
+    let mut opened = overlay.open_storage().unwrap();
+    let lost_keys = [3, 90].map(|number| (SPACES[0], create_key(number)));
+    for (key, expected) in &source.expected {
+        let value = opened.storage.get_uncached(key.0, &key.1);
+        assert!(lost_keys.contains(key) || value.as_deref() == Some(&expected[..]), "key={key:?}");
+    }
+    assert_eq!(opened.storage.get_damaged_read_count(), 0);
+    assert_eq!(overlay.repair_ranges(&mut opened.storage), Some(2));
+    complete_checkpoint(&mut opened);
+    assert!(overlay.verify_contents(&mut opened.storage));
+    drop(opened);
+    assert!(read_files(source.directory.path()) == expected_files);
 }

@@ -7,6 +7,7 @@ mod generator;
 
 use crate::client::{Client, send_get, send_post};
 use crate::harness::{Process, Sandbox, fetch_metric, wait_until};
+use crate::salvage_sources::hash_files;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::path::Path;
@@ -178,6 +179,23 @@ fn test_data_directory_of_each_release_is_converted_whole() {
         let path =
             Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/coppice-0.1.0-format-{format}.tar.gz"));
         assert!(check_archive(&path, "--native-store"), "no transaction was recovered in archive={}", path.display());
+    }
+}
+
+#[test]
+fn test_unconverted_data_directory_of_each_release_is_salvaged_whole_and_stays_unchanged() {
+    for format in ["1", "3", "4", "8-7d50ad21"] {
+        let mut server = Server::start_node(Sandbox::new());
+        let url = server.sandbox.get_url(0);
+        server.sandbox.expect_success(&format!("init --endpoint {url}"));
+        let sandbox = Sandbox::new();
+        let path = format!("{}/tests/data/coppice-0.1.0-format-{format}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        run_tar(&sandbox, "--extract", path.as_ref(), &[]);
+        let expected_digests = hash_files(&sandbox.get_path(DATA_DIRECTORY_NAME));
+        sandbox.expect_success(&format!("salvage --data-dir {DATA_DIRECTORY_NAME} --endpoint {url}"));
+        let manifest: Manifest = serde_json::from_slice(&fs::read(sandbox.get_path(MANIFEST_NAME)).unwrap()).unwrap();
+        server.assert_items(&manifest.items);
+        assert_eq!(hash_files(&sandbox.get_path(DATA_DIRECTORY_NAME)), expected_digests, "format={format}");
     }
 }
 

@@ -7,13 +7,9 @@ use std::sync::{Arc, Mutex};
 use coppicedb_storage::{OpenError, Opened};
 use tempfile::TempDir;
 
+use super::table_repair::{find_metadata_block, merge_table};
+use crate::fixture::*;
 use crate::interception::{Call, intercept_calls};
-use crate::table_repair::{assert_opens_whole, erase_bytes, find_metadata_block, merge_table};
-use crate::{Fixture, SPACES, complete_checkpoint, flip_bit, truncate_file, wait_until};
-
-fn measure_file(path: &Path) -> u64 {
-    path.metadata().unwrap().len()
-}
 
 /// Waits until each table has a metadata file, and no other such file exists.
 pub fn wait_for_metadata_files(fixture: &Fixture, opened: &mut Opened) {
@@ -35,7 +31,7 @@ fn test_damage_to_one_file_of_the_manifest_or_to_its_name_costs_nothing() {
         |path| erase_bytes(path, 0..measure_file(path)),
     ];
     for (file_index, inject_fault) in (0..3).flat_map(|file_index| faults.map(|fault| (file_index, fault))) {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::with_rocksdb();
         // The second fault meets the files that the first repair has written.
         for number in 0..2 {
             inject_fault(&[fixture.list_files("MANIFEST"), fixture.list_files("CURRENT")].concat()[file_index]);
@@ -50,7 +46,7 @@ fn test_damage_to_one_file_of_the_manifest_or_to_its_name_costs_nothing() {
 
 #[test]
 fn test_start_that_is_killed_while_it_tries_a_truncated_manifest_keeps_the_copy() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let manifest_path = &fixture.list_files("MANIFEST")[0];
     truncate_file(manifest_path, measure_file(manifest_path) - 5);
     // A copy of the directory at each of its syncs is what a kill leaves there.
@@ -78,14 +74,14 @@ fn test_start_that_is_killed_while_it_tries_a_truncated_manifest_keeps_the_copy(
 
 /// Returns a store that an earlier release has changed since a start of this one was killed.
 fn create_fixture_with_outdated_saved_files() -> Fixture {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     let paths = [fixture.list_files("MANIFEST").remove(0), fixture.list_files("CURRENT").remove(0)];
     let saved_files = paths.map(|path| {
         let saved_name = format!("saved-{}", path.file_name().unwrap().display());
         (path.with_file_name(saved_name), fs::read(path).unwrap())
     });
     let mut opened = fixture.open_storage().unwrap();
-    fixture.put_value(&mut opened, crate::SPACES[0], 1, b"written after the killed start".to_vec());
+    fixture.put_value(&mut opened, SPACES[0], 1, b"written after the killed start".to_vec());
     complete_checkpoint(&mut opened);
     drop(opened);
     // An earlier release writes no copy, and ignores the saved files.
@@ -109,7 +105,7 @@ fn test_killed_start_is_not_undone_after_an_earlier_release_has_used_the_store()
 
 #[test]
 fn test_outdated_copy_of_a_destroyed_manifest_is_refused() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let mut opened = fixture.open_storage().unwrap();
     wait_until(&mut opened, |_| fixture.list_files("MANIFEST").len() == 2);
     let paths = fixture.list_files("MANIFEST");
@@ -124,7 +120,7 @@ fn test_outdated_copy_of_a_destroyed_manifest_is_refused() {
 
 #[test]
 fn test_destroyed_or_truncated_tails_of_checkpoints_and_compactions_are_restored() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     for is_truncated in [false, false, true] {
         for path in fixture.list_files(".sst") {
             let offset = find_metadata_block(&path, "BloomFilter").start;
@@ -139,7 +135,7 @@ fn test_destroyed_or_truncated_tails_of_checkpoints_and_compactions_are_restored
 
 #[test]
 fn test_destroyed_range_deletions_stay_in_effect() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let path = fixture.get_newest_table();
     erase_bytes(&path, find_metadata_block(&path, "range_del"));
     assert_opens_whole(&fixture);
@@ -147,7 +143,7 @@ fn test_destroyed_range_deletions_stay_in_effect() {
 
 #[test]
 fn test_destroyed_index_beside_a_destroyed_block_costs_the_keys_of_that_block() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let path = fixture.get_newest_table();
     erase_bytes(&path, find_metadata_block(&path, "rocksdb.index"));
     erase_bytes(&path, 0..4_096);
@@ -157,7 +153,7 @@ fn test_destroyed_index_beside_a_destroyed_block_costs_the_keys_of_that_block() 
 #[test]
 fn test_destroyed_sparse_blocks_lose_only_their_keys_also_in_a_table_of_an_earlier_release() {
     for has_metadata_file in [true, false] {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::with_rocksdb();
         let mut opened = fixture.open_storage().unwrap();
         for (space, number) in SPACES.into_iter().flat_map(|space| [(space, 1), (space, 148)]) {
             fixture.put_value(&mut opened, space, number, vec![7; 5_000]);
@@ -178,7 +174,7 @@ fn test_destroyed_sparse_blocks_lose_only_their_keys_also_in_a_table_of_an_earli
 #[test]
 fn test_scrubber_replaces_a_damaged_metadata_file_and_a_start_removes_an_obsolete_one() {
     for distance_bytes in [1, 20, 3_000] {
-        let fixture = Fixture::new();
+        let fixture = Fixture::with_rocksdb();
         let path = fixture.get_newest_table().with_extension("metadata");
         let expected = fs::read(&path).unwrap();
         fs::write(path.with_file_name("000999.metadata"), &expected).unwrap();
@@ -191,7 +187,7 @@ fn test_scrubber_replaces_a_damaged_metadata_file_and_a_start_removes_an_obsolet
 
 #[test]
 fn test_metadata_file_of_another_table_is_not_used() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let paths = fixture.list_files(".metadata");
     fs::copy(&paths[paths.len() - 2], &paths[paths.len() - 1]).unwrap();
     let path = fixture.get_newest_table();
@@ -205,7 +201,7 @@ fn test_metadata_file_of_another_table_is_not_used() {
 
 #[test]
 fn test_missing_table_file_costs_less_than_the_store() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     fs::remove_file(fixture.get_newest_table()).unwrap();
     let is_damaged = matches!(fixture.open_storage(), Err(OpenError::Damaged(_)));
     assert!(!is_damaged, "a missing table file makes the node replace its store");
@@ -213,7 +209,7 @@ fn test_missing_table_file_costs_less_than_the_store() {
 
 #[test]
 fn test_table_that_is_missing_with_its_metadata_file_is_repaired_by_replacing_the_store() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let path = fixture.get_newest_table();
     [path.with_extension("metadata"), path].iter().for_each(|path| fs::remove_file(path).unwrap());
     assert!(matches!(fixture.open_storage(), Err(OpenError::Damaged(_))));
@@ -222,7 +218,7 @@ fn test_table_that_is_missing_with_its_metadata_file_is_repaired_by_replacing_th
 
 #[test]
 fn test_two_truncated_manifests_are_repaired_by_replacing_the_store() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     fixture.list_files("MANIFEST").iter().for_each(|path| truncate_file(path, measure_file(path) / 2));
     assert!(matches!(fixture.open_storage(), Err(OpenError::Damaged(_))));
     fixture.assert_store_is_refilled();

@@ -4,7 +4,7 @@ use std::fs;
 
 use bytes::Bytes;
 
-use crate::{Fixture, STATE, flip_bit, wait_until};
+use crate::fixture::*;
 
 const NEW_STATE: Bytes = Bytes::from_static(b"state of the interrupted checkpoint");
 
@@ -38,7 +38,7 @@ fn damage_state(fixture: &Fixture, state: &[u8]) -> usize {
 #[test]
 fn test_store_with_a_damaged_metadata_block_opens_at_the_checkpoint_that_it_holds() {
     for (is_ingested, expected_state) in [(false, STATE), (true, NEW_STATE)] {
-        let fixture = Fixture::new();
+        let fixture = Fixture::with_rocksdb();
         interrupt_checkpoint(&fixture, is_ingested);
         damage_state(&fixture, &expected_state);
         for _ in 0..2 {
@@ -51,7 +51,7 @@ fn test_store_with_a_damaged_metadata_block_opens_at_the_checkpoint_that_it_hold
 #[test]
 fn test_crash_during_the_checkpoint_after_the_discard_of_the_metadata_costs_no_store() {
     for (is_ingested, expected_state) in [(false, STATE), (true, NEW_STATE)] {
-        let fixture = Fixture::new();
+        let fixture = Fixture::with_rocksdb();
         let path = fixture.get_newest_table();
         let offset = damage_state(&fixture, &STATE);
         let mut opened = fixture.open_storage().unwrap();
@@ -66,7 +66,7 @@ fn test_crash_during_the_checkpoint_after_the_discard_of_the_metadata_costs_no_s
 #[test]
 fn test_store_that_matches_neither_copy_of_its_damaged_metadata_is_refused() {
     for has_pending_file in [false, true] {
-        let fixture = Fixture::new();
+        let fixture = Fixture::with_rocksdb();
         interrupt_checkpoint(&fixture, true);
         damage_state(&fixture, &NEW_STATE);
         let pending_path = fixture.directory.path().join("log/checkpoint.pending");

@@ -7,11 +7,7 @@ use std::path::Path;
 
 use coppicedb_storage::{DamagedRange, Opened};
 
-use crate::{Fixture, SPACES, complete_checkpoint, create_key, flip_bit, wait_until};
-
-fn find_bytes(contents: &[u8], pattern: &[u8]) -> u64 {
-    contents.windows(pattern.len()).rposition(|bytes| bytes == pattern).unwrap() as u64
-}
+use crate::fixture::*;
 
 fn take_varint(input: &mut &[u8]) -> u64 {
     let bytes = input.split_off(..=input.iter().position(|byte| *byte < 0x80).unwrap()).unwrap();
@@ -26,17 +22,6 @@ pub fn find_metadata_block(path: &Path, name: &str) -> Range<u64> {
     offset..offset + take_varint(&mut handle)
 }
 
-pub fn erase_bytes(path: &Path, offsets: Range<u64>) {
-    let file = fs::File::options().write(true).open(path).unwrap();
-    file.write_all_at(&vec![0xab; (offsets.end - offsets.start) as usize], offsets.start).unwrap();
-}
-
-pub fn assert_opens_whole(fixture: &Fixture) {
-    let mut opened = fixture.open_storage().unwrap();
-    assert!(fixture.verify_contents(&mut opened.storage));
-    assert_eq!(opened.storage.take_damaged_ranges(), []);
-}
-
 /// Writes checkpoints until a compaction has merged the file `table_path`.
 pub fn merge_table(fixture: &mut Fixture, opened: &mut Opened, table_path: &Path) {
     for number in 0..15 {
@@ -49,7 +34,7 @@ pub fn merge_table(fixture: &mut Fixture, opened: &mut Opened, table_path: &Path
 
 #[test]
 fn test_destroyed_indexes_of_checkpoints_and_compactions_are_rebuilt() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     for _ in 0..2 {
         fixture.remove_metadata_files();
         let paths = fixture.list_files(".sst");
@@ -66,7 +51,7 @@ fn test_destroyed_indexes_of_checkpoints_and_compactions_are_rebuilt() {
 #[test]
 fn test_flipped_bit_in_the_properties_the_block_list_or_the_footer_is_corrected() {
     for distance_bytes in [1, 30, 45, 55, 70, 100, 300, 700] {
-        let fixture = Fixture::new();
+        let fixture = Fixture::with_rocksdb();
         let path = fixture.get_newest_table();
         fixture.remove_metadata_files();
         flip_bit(&path, path.metadata().unwrap().len() - distance_bytes);
@@ -76,7 +61,7 @@ fn test_flipped_bit_in_the_properties_the_block_list_or_the_footer_is_corrected(
 
 #[test]
 fn test_destroyed_footer_costs_less_than_the_store() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::with_rocksdb();
     let path = fixture.get_newest_table();
     let size_bytes = path.metadata().unwrap().len();
     erase_bytes(&path, size_bytes - 53..size_bytes);
@@ -107,14 +92,14 @@ fn damage_sparse_block(fixture: &mut Fixture, damage_table: impl FnOnce(&Path, u
 fn test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys() {
     let expected = vec![(SPACES[0], create_key(30)), (SPACES[2], create_key(140))];
     let remove_metadata_file = |path: &Path| fs::remove_file(path.with_extension("metadata")).unwrap();
-    let range = damage_sparse_block(&mut Fixture::new(), |path, offset| {
+    let range = damage_sparse_block(&mut Fixture::with_rocksdb(), |path, offset| {
         remove_metadata_file(path);
         erase_bytes(path, offset + 100..offset + 5_000);
     });
     assert_eq!(range.keys.as_ref(), Some(&expected));
     // The first entry has three lengths, a key of ten bytes and its suffix.
     for offset in (0..21).step_by(2) {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::with_rocksdb();
         let range = damage_sparse_block(&mut fixture, |path, _| {
             remove_metadata_file(path);
             flip_bit(path, offset);
@@ -126,7 +111,7 @@ fn test_sparse_block_with_damaged_values_or_one_flipped_bit_loses_only_its_keys(
 
 #[test]
 fn test_sparse_block_with_destroyed_keys_loses_at_least_those() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     damage_sparse_block(&mut fixture, |path, offset| {
         fs::remove_file(path.with_extension("metadata")).unwrap();
         erase_bytes(path, 3..offset - 8);
@@ -136,15 +121,15 @@ fn test_sparse_block_with_destroyed_keys_loses_at_least_those() {
 
 #[test]
 fn test_sparse_block_with_destroyed_keys_loses_no_other_key() {
-    let range = damage_sparse_block(&mut Fixture::new(), |path, offset| erase_bytes(path, 3..offset - 8));
+    let range = damage_sparse_block(&mut Fixture::with_rocksdb(), |path, offset| erase_bytes(path, 3..offset - 8));
     assert!(range.list_lost_ranges(SPACES[1]).is_empty(), "the block's whole key range is lost");
 }
 
 #[test]
 fn test_sparse_block_with_destroyed_keys_and_a_destroyed_key_list_is_repaired_by_its_key_range() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     let range = damage_sparse_block(&mut fixture, |path, offset| {
-        crate::truncate_file(&path.with_extension("metadata"), 0);
+        truncate_file(&path.with_extension("metadata"), 0);
         erase_bytes(path, 3..offset - 8);
     });
     assert_eq!(range.keys, None);
@@ -153,7 +138,7 @@ fn test_sparse_block_with_destroyed_keys_and_a_destroyed_key_list_is_repaired_by
 
 #[test]
 fn test_file_with_many_discarded_blocks_passes_the_count_check_of_a_compaction() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     let table_path = fixture.get_newest_table();
     erase_bytes(&table_path, 5_000..150_000);
     let mut opened = fixture.open_storage().unwrap();
@@ -168,7 +153,7 @@ fn test_file_with_many_discarded_blocks_passes_the_count_check_of_a_compaction()
 /// Format version 4 replaced a damaged block with one deletion, whatever the number of its entries.
 #[test]
 fn test_block_that_an_earlier_release_has_discarded_does_not_stop_compactions() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::with_rocksdb();
     let table_path = fixture.get_newest_table();
     let contents = fs::read(&table_path).unwrap();
     // The first entry of the index shares no prefix.

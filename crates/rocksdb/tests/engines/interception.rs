@@ -1,9 +1,15 @@
 //! Changes the results of single system calls, through seccomp's notifications.
 
+#![allow(dead_code, reason = "each test program uses a part of it")]
+
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::path::PathBuf;
-use std::sync::mpsc;
-use std::{fs, mem, thread};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::{fs, mem, slice, thread};
+
+pub const IO_ERROR: i64 = -libc::EIO as i64;
 
 /// A system call on a file, which waits for its handler.
 pub struct Call {
@@ -11,6 +17,28 @@ pub struct Call {
     pub thread_name: String,
     pub path: PathBuf,
     pub arguments: [u64; 6],
+}
+
+pub fn is_scrubber_read(call: &Call) -> bool {
+    call.thread_name == "scrub"
+}
+
+/// Executes a `pread64`, and flips a bit in the middle of its result.
+pub fn read_wrong_bytes(call: &Call) -> i64 {
+    let [_, address, size_bytes, offset, ..] = call.arguments;
+    // SAFETY: the calling thread is blocked, and has passed this buffer to be written.
+    let buffer = unsafe { slice::from_raw_parts_mut(address as *mut u8, size_bytes as usize) };
+    let read_bytes = fs::File::open(&call.path).unwrap().read_at(buffer, offset).unwrap();
+    buffer[read_bytes / 2] ^= 1;
+    read_bytes as i64
+}
+
+pub fn is_table_call(call: &Call) -> bool {
+    call.path.parent().is_some_and(|directory| directory.ends_with("tables"))
+}
+
+pub fn is_manifest_call(call: &Call) -> bool {
+    call.path.extension().is_some_and(|extension| extension == "manifest")
 }
 
 /// Runs `test` on a new thread. Each system call `call_number` of that thread, and of those that it spawns, is passed
@@ -39,6 +67,30 @@ pub fn intercept_several_calls(
         test();
     };
     thread::scope(|scope| scope.spawn(run_test).join().unwrap());
+}
+
+/// Runs `test` while each call fails that would allocate a block below `directory`.
+pub fn run_on_full_volume(directory: &Path, test: impl FnOnce() + Send) {
+    let directory = directory.to_owned();
+    let refuse_allocation = move |call: &Call| {
+        let [_, _, size_bytes, offset, ..] = call.arguments;
+        let is_overwrite = call.number == libc::SYS_pwrite64
+            && call.path.metadata().is_ok_and(|file| offset + size_bytes <= file.len());
+        let needs_block = call.number == libc::SYS_linkat || (call.path.starts_with(&directory) && !is_overwrite);
+        needs_block.then_some(-libc::ENOSPC as i64)
+    };
+    let call_numbers = [libc::SYS_write, libc::SYS_pwrite64, libc::SYS_fallocate, libc::SYS_linkat];
+    intercept_several_calls(&call_numbers, refuse_allocation, test);
+}
+
+/// Runs `test`. Every merge finds the volume full, until `test` sets its argument.
+pub fn run_without_merges(test: impl FnOnce(&AtomicBool) + Send) {
+    let may_merge = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&may_merge);
+    let refuse_write = move |call: &Call| {
+        (call.thread_name == "merge" && !flag.load(Ordering::SeqCst)).then_some(-libc::ENOSPC as i64)
+    };
+    intercept_calls(libc::SYS_pwrite64, refuse_write, || test(&may_merge));
 }
 
 fn install_filter(call_numbers: &[libc::c_long]) -> OwnedFd {
