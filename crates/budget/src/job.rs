@@ -73,7 +73,8 @@ impl JobKind {
             // It includes the delivery and the writes of the entries, which are not charged where they happen.
             Self::Backfill => (20_000, 0),
             Self::Expiry => (1_500, 15_000),
-            Self::Migration | Self::Copy => (10_000, 0),
+            Self::Migration => (10_000, 0),
+            Self::Copy => (1_500, 0),
             Self::Checkpoint | Self::Merge => (3_000, 0),
             Self::Scrub => (500, 0),
         }

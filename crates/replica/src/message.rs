@@ -2,6 +2,8 @@
 //!
 //! Invariant: bytes from a peer never reach the protobuf parser, and only the message types below reach Raft.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupId, LogIndex, NodeId, Term};
@@ -63,6 +65,7 @@ pub(crate) enum Body {
         truncation_floor: Option<LogPosition>,
         /// What the sender's node has of an unfinished snapshot.
         staged_copy: Option<Box<StagedCopy>>,
+        staged_files: Option<Box<StagedFiles>>,
         /// The query has spent its resume token, so the receiver's disk is current.
         is_token_spent: bool,
     },
@@ -76,6 +79,15 @@ pub(crate) enum Body {
     Abandoned(Box<CommittedState>),
     NoSuchReplica,
     SnapshotChunk(Box<SnapshotChunk>),
+    SnapshotOffer(Box<SnapshotOffer>),
+    StreamRequest(StreamRequest),
+    StreamChunk(StreamChunk),
+    /// The sender needs no further chunk.
+    StreamEnd {
+        copy_id: CopyId,
+        /// The bytes at this offset have failed their checksum.
+        damaged_offset: Option<u64>,
+    },
     SnapshotResponse {
         transfer_id: u64,
         outcome: SnapshotOutcome,
@@ -112,7 +124,11 @@ impl Body {
             }
             body => matches!(
                 body,
-                Self::Confirm { .. } | Self::SnapshotChunk(_) | Self::RepairRequest(_) | Self::RepairChunk(_)
+                Self::Confirm { .. }
+                    | Self::SnapshotChunk(_)
+                    | Self::SnapshotOffer(_)
+                    | Self::RepairRequest(_)
+                    | Self::RepairChunk(_)
             ),
         }
     }
@@ -122,7 +138,7 @@ impl Body {
             Self::Raft { body: RaftBody::Append { entries, .. }, .. } => {
                 entries.iter().any(|entry| entry.is_configuration)
             }
-            body => matches!(body, Self::SnapshotChunk(_)),
+            body => matches!(body, Self::SnapshotChunk(_) | Self::SnapshotOffer(_)),
         }
     }
 }
@@ -226,6 +242,81 @@ pub(crate) struct SnapshotChunk {
     pub is_repair: bool,
 }
 
+/// A random number that identifies an export of a store's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CopyId(pub u64);
+
+/// The files of a store as one stream of bytes, which the node `source` has exported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FileCopy {
+    pub id: CopyId,
+    pub source: NodeId,
+    pub size_bytes: u64,
+}
+
+/// A copy of a higher priority goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum CopyPriority {
+    Move,
+    /// The group lacks a working replica, or writes so fast that a slower copy would not end.
+    Repair,
+    /// The group has no quorum until the receiver has the copy.
+    Quorum,
+}
+
+/// A leader sends it on each tick of a transfer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    pub transfer_id: u64,
+    pub term: Term,
+    /// The position after which the leader's log begins. A receiver that has it needs no snapshot, and so does not delete
+    /// its store to make room. It is zero if the receiver must keep that store.
+    pub log_base: LogPosition,
+    /// That of `copy`, or else an earlier one.
+    pub state: CommittedState,
+    /// `None` until the receiver has accepted the offer and the files are exported.
+    pub copy: Option<FileCopy>,
+    pub priority: CopyPriority,
+}
+
+/// An unfinished import, which a later leader can offer again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StagedFiles {
+    pub state: CommittedState,
+    pub copy: FileCopy,
+    /// It needs further chunks, and the source does not answer.
+    pub is_source_silent: bool,
+}
+
+/// Asks for the bytes at `offsets` of a stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamRequest {
+    pub copy_id: CopyId,
+    pub offsets: Range<u64>,
+    /// The sender will neither request nor reject a byte below this offset.
+    pub verified_bytes: u64,
+    pub priority: CopyPriority,
+}
+
+/// The answer to a [`StreamRequest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StreamChunk {
+    pub copy_id: CopyId,
+    pub offset: u64,
+    pub contents: StreamContents,
+    /// The budget of the sender's process slows the stream.
+    pub is_limited: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum StreamContents {
+    Data(Bytes),
+    /// The request is empty, or its answer will follow.
+    Pending,
+    /// The sender no longer has those bytes, or cannot read them.
+    Unavailable,
+}
+
 /// Asks for the contents of `ranges` at an applied index of at least `min_index`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RepairRequest {
@@ -260,6 +351,10 @@ pub(crate) enum SnapshotOutcome {
         pause: std::time::Duration,
         /// The transfer would need the log after this index, if the receiver restarted now or later.
         restart_index: Option<LogIndex>,
+    },
+    /// The sender waits for the offered files. See [`StagedFiles::is_source_silent`].
+    Accepted {
+        is_source_silent: bool,
     },
     /// The sending replica durably has the state of a chunk, at this index.
     Installed(LogIndex),

@@ -193,6 +193,12 @@ pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeS
             storage.drop_spaces(store_id.get_spaces());
         }
     }
+    // An import can have listed a store whose id no checkpoint had allocated. A later store must not inherit its keys.
+    while let Some(space) = storage.find_stored_space(node.next_store_id.get_spaces().start) {
+        let store_id = StoreId::from_space(space);
+        storage.drop_spaces(store_id.get_spaces());
+        node.next_store_id = store_id.get_next();
+    }
     (node, replicas, lost_ranges)
 }
 

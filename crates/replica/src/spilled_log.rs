@@ -23,6 +23,8 @@ pub(crate) struct ChunkContents {
 pub(crate) struct Chunk {
     pub previous_index: LogIndex,
     pub last_index: LogIndex,
+    /// The term of the entry `previous_index` and of all its own, if they have the same and this process has written it.
+    pub term: Option<Term>,
     pub file: SpillFile,
 }
 
@@ -59,13 +61,13 @@ impl SpilledLog {
             let is_adjacent = last_index == log.get_base_index().unwrap_or(base_index);
             let Some(file) = files.remove(&file_id).filter(|_| is_adjacent) else { break };
             log.size_bytes += file.get_size_bytes();
-            log.chunks.push_front(Chunk { previous_index, last_index, file });
+            log.chunks.push_front(Chunk { previous_index, last_index, term: None, file });
         }
         log
     }
 
     pub fn export_chunks(&self) -> Vec<StoredChunk> {
-        let export_chunk = |&Chunk { previous_index, last_index, ref file }| StoredChunk {
+        let export_chunk = |&Chunk { previous_index, last_index, ref file, .. }| StoredChunk {
             previous_index,
             last_index,
             file_id: file.get_id(),
@@ -123,9 +125,10 @@ impl SpilledLog {
                 }
             }
             let last_index = previous_index + contents.entries.len() as u64;
+            let term = Some(contents.previous_term).filter(|&term| term == log.get_position(last_index).term);
             let file = storage.create_spill_file(size_bytes as u64, move |output| encode_into(&contents, output));
             self.size_bytes += file.get_size_bytes();
-            self.chunks.push_back(Chunk { previous_index, last_index, file });
+            self.chunks.push_back(Chunk { previous_index, last_index, term, file });
             previous_index = last_index;
         }
     }

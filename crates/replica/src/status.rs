@@ -67,7 +67,7 @@ pub struct ReplicaStatistics {
     pub won_election_count: u64,
     /// Leader transfers that they started.
     pub transfer_count: u64,
-    /// Key and value bytes of the snapshots that they sent.
+    /// Bytes of the snapshots that they sent.
     pub sent_snapshot_bytes: u64,
     /// Snapshots that this node installed.
     pub installed_snapshot_count: u64,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::copy::{CopyTask, CopyWorker};
 use crate::log::{LogPosition, SegmentPool};
 use crate::spill::{SpillTask, run_spill_tasks};
 use crate::storage::EventKind;
@@ -88,6 +89,12 @@ impl CheckpointMetadata {
 /// Blocking work for the [`CheckpointWorker`].
 pub struct CheckpointJob(pub(crate) CheckpointTask);
 
+impl CheckpointJob {
+    /// The most that are in flight: a checkpoint, which takes seconds; the maintenance of log segments, buffers and spill
+    /// files; the reads of exports; and the writes of imports.
+    pub const MAX_RUNNING_COUNT: usize = 4;
+}
+
 pub(crate) enum CheckpointTask {
     /// Also frees the checkpointed buffers that wait for maintenance, since they would accumulate if that hangs.
     Write(WriteBuffer, CheckpointMetadata, Vec<WriteBuffer>),
@@ -96,6 +103,7 @@ pub(crate) enum CheckpointTask {
     MaintainSegments,
     RemoveReplacedStore,
     Spill(Vec<SpillTask>),
+    Copy(CopyWorker, Vec<CopyTask>),
 }
 
 /// Executes [`CheckpointJob`]s. Clones can run them side by side.
@@ -127,6 +135,9 @@ impl CheckpointWorker {
             CheckpointTask::Spill(tasks) => {
                 run_spill_tasks(&*self.spill_directory, tasks);
                 EventKind::SpillTasksFinished
+            }
+            CheckpointTask::Copy(worker, tasks) => {
+                EventKind::CopyTasksFinished(worker, tasks.into_iter().try_for_each(|task| task()))
             }
             CheckpointTask::MaintainSegments => EventKind::MaintenanceFinished(self.pool.maintain_segments()),
         })

@@ -11,6 +11,7 @@ mod arena;
 mod cache;
 mod checkpoint;
 mod config;
+mod copy;
 mod disk;
 mod engine_copy;
 mod error;
@@ -31,6 +32,7 @@ mod write_buffer;
 
 pub use checkpoint::{CheckpointId, CheckpointJob, CheckpointWorker, decode_format_version, is_earlier_checkpoint};
 pub use config::StorageConfig;
+pub use copy::{EngineExport, EngineImport, Export, ImportError};
 pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
     MarkerStore, ReadAhead, ScanStep, SpillDirectory, WriteLoad,
@@ -40,7 +42,7 @@ pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, c
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use spill::{SpillFile, SpillRead};
 pub use storage::{
-    DamageId, DamagedRange, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority, Storage,
-    StorageEvent, StorageHealth, StorageStatistics,
+    DamageId, DamagedRange, ExportRead, Import, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority,
+    Storage, StorageEvent, StorageHealth, StorageStatistics,
 };
 pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

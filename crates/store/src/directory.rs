@@ -67,6 +67,8 @@ pub enum IoPurpose {
     SliceMerge,
     /// A merge whose only purpose is to free disk space.
     Reclaim,
+    /// The copy of a store to or from another node. Its owner paces it.
+    Copy,
     /// The verification of checksums. Such a read bypasses the page cache.
     Scrub,
 }

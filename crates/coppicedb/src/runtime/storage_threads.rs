@@ -56,7 +56,7 @@ impl StorageThreads {
             }
             events.extend(jobs.drain(..).map(|job| log_worker.run(job)));
         })?);
-        for mut worker in [checkpoint_worker.clone(), checkpoint_worker] {
+        for mut worker in std::iter::repeat_n(checkpoint_worker, CheckpointJob::MAX_RUNNING_COUNT) {
             workers.push(threads.spawn_worker(
                 "checkpoint",
                 &threads.checkpoint_jobs,

@@ -13,6 +13,7 @@ mod damage;
 mod duplicate_address;
 mod failure_domains;
 mod failures;
+mod file_copies;
 mod gateway_only;
 mod harness;
 mod health;

@@ -2,6 +2,7 @@
 
 mod catch_up_limiter;
 mod cluster_view;
+mod copy_pacer;
 mod disk_monitor;
 mod generations;
 mod outbox;
@@ -16,10 +17,12 @@ use rustc_hash::FxHashMap;
 
 use self::catch_up_limiter::CatchUpLimiter;
 use self::cluster_view::ClusterView;
+pub(crate) use self::copy_pacer::CopyPacer;
 use self::disk_monitor::DiskMonitor;
 pub(crate) use self::generations::Generations;
 use self::outbox::Outbox;
 use self::quorum_allowance::QuorumAllowance;
+use crate::host::exports::Exports;
 use crate::identity::{Configuration, LogPosition, ReplicaId};
 use crate::message::{Body, Generation, Incarnation, ReplicaMessage};
 use crate::records::Record;
@@ -95,6 +98,7 @@ pub(crate) struct Context {
     pub events: VecDeque<ReplicaEvent>,
     pub statistics: ReplicaStatistics,
 
+    pub exports: Exports,
     pub large_snapshots: Vec<LargeSnapshot>,
     pub snapshot_budget_bytes: i64,
     pub optional_transfer_budget: u32,
@@ -133,6 +137,7 @@ impl Context {
             pending_syncs: VecDeque::new(),
             events: VecDeque::new(),
             statistics: ReplicaStatistics::default(),
+            exports: Exports::default(),
             large_snapshots: Vec::new(),
             snapshot_budget_bytes: 0,
             optional_transfer_budget: 0,

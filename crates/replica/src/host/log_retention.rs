@@ -39,10 +39,9 @@ impl ReplicaHost {
     pub(super) fn limit_spilled_logs(&mut self) {
         let cores = self.replicas.by_group.values_mut().map(|replica| &mut replica.core);
         let mut cores: Vec<_> = cores.filter(|core| !core.spilled_log.is_empty()).collect();
-        cores.sort_by_key(|core| core.spilled_log.get_size_bytes());
-        while self.context.storage.compute_spill_headroom_bytes() < 0
-            && let Some(core) = cores.pop()
-        {
+        cores.sort_by_key(|core| (!core.is_spill_required, core.spilled_log.get_size_bytes()));
+        let storage = &self.context.storage;
+        while let Some(core) = cores.pop_if(|core| storage.compute_spill_headroom_bytes(core.is_spill_required) < 0) {
             core.drop_spilled_log("the disk is nearly full");
         }
         self.context.statistics.spilled_bytes = cores.iter().map(|core| core.spilled_log.get_size_bytes()).sum();

@@ -5,12 +5,15 @@
 mod damage;
 mod disk_proofs;
 mod dispatch;
+pub(crate) mod exports;
 mod generations;
+mod imports;
 mod leader;
 mod log_retention;
 mod oversized_copies;
 mod salvage;
 mod staging;
+mod stream_window;
 mod survival;
 
 use std::cmp::Reverse;
@@ -93,6 +96,7 @@ pub struct ReplicaHost {
     node_state: NodeState,
     replicas: Replicas,
     staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    imports: imports::Imports,
     oversized_copies: oversized_copies::OversizedCopies,
     /// Damaged ranges, each with the last record of its loss.
     unsynced_damage: VecDeque<(LogSequence, DamagedRange)>,
@@ -132,6 +136,7 @@ impl ReplicaHost {
             node_state,
             replicas,
             staged_snapshots: BTreeMap::new(),
+            imports: Default::default(),
             oversized_copies: Default::default(),
             unsynced_damage: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -284,7 +289,7 @@ impl ReplicaHost {
 
     /// Returns whether the node has any replica, or a part of a snapshot.
     pub fn has_replicas(&self) -> bool {
-        !self.replicas.by_group.is_empty() || !self.staged_snapshots.is_empty()
+        !self.replicas.by_group.is_empty() || !self.staged_snapshots.is_empty() || !self.imports.is_empty()
     }
 
     /// Returns the nodes in the current and pending configurations of the replicas, and those that reports have named.
@@ -373,6 +378,8 @@ impl ReplicaHost {
             }
         }
         self.advance_staged_snapshots();
+        self.advance_imports();
+        self.advance_exports();
         let finished_rejoin_count = self.context.statistics.finished_rejoin_count;
         for group_id in self.replicas.queue.drain(..) {
             let Some(replica) = self.replicas.by_group.get_mut(&group_id) else { continue };
@@ -401,7 +408,9 @@ impl ReplicaHost {
         if !self.replicas.queue.is_empty() || self.context.outbox.has_released_messages() {
             return self.context.now;
         }
-        self.timers.peek().map_or(self.next_tick, |timer| timer.0.0.min(self.next_tick))
+        let deadlines =
+            [self.timers.peek().map(|timer| timer.0.0), self.imports.deadline, self.context.exports.deadline];
+        deadlines.into_iter().flatten().fold(self.next_tick, MonotonicTime::min)
     }
 
     /// Starts a checkpoint now, unless one is running. One before a shutdown shortens the next recovery.
@@ -409,6 +418,7 @@ impl ReplicaHost {
         if self.context.storage.is_checkpoint_running() {
             return None;
         }
+        self.attach_exports_to_checkpoint();
         self.store_lost_ranges();
         self.store_partial_copies();
         self.store_spilled_logs();
@@ -452,6 +462,8 @@ impl ReplicaHost {
         self.limit_spilled_logs();
         self.clear_outdated_mark();
         self.expire_staged_snapshots();
+        self.tick_imports();
+        self.expire_exports();
     }
 
     fn generate_replica_id(&mut self, group_id: GroupId) -> ReplicaId {

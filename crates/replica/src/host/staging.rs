@@ -130,7 +130,7 @@ impl ReplicaHost {
                 ..StagedSnapshot::new(address, transfer_id, state.clone(), store_id)
             };
             if is_last && !is_resumed {
-                return self.install_snapshot(staged, entries);
+                return self.install_snapshot(address, transfer_id, state, store_id, entries);
             }
             self.staged_snapshots.insert(group_id, staged);
         }
@@ -174,7 +174,7 @@ impl ReplicaHost {
 
     /// Deletes the store that the snapshot at `state` replaces, if its sender leads the replica and cannot update it from
     /// a log that begins after `log_base`. Returns the answer to a snapshot that must not be installed.
-    fn make_room_for_snapshot(
+    pub(super) fn make_room_for_snapshot(
         &mut self,
         address: Address,
         state: &CommittedState,
@@ -227,7 +227,7 @@ impl ReplicaHost {
         }
     }
 
-    fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {
+    pub(super) fn send_outcome(&mut self, mut address: Address, transfer_id: u64, outcome: SnapshotOutcome) {
         let body = Body::SnapshotResponse { transfer_id, outcome };
         match (outcome, self.replicas.get_replica(address.group_id)) {
             (SnapshotOutcome::Installed(_), Some(replica)) => {
@@ -239,7 +239,7 @@ impl ReplicaHost {
     }
 
     /// Returns the answer to a snapshot that must not be installed. Destroys a replica that it proves to be removed.
-    fn prepare_installation(&mut self, address: Address, state: &CommittedState) -> Option<SnapshotOutcome> {
+    pub(super) fn prepare_installation(&mut self, address: Address, state: &CommittedState) -> Option<SnapshotOutcome> {
         let replica = self.replicas.get_replica(address.group_id);
         let member = state.configuration.find_member(self.context.node_id);
         let is_valid = !state.configuration.voters.is_empty() && state.position.index > 0 && state.position.term > 0;
@@ -260,9 +260,16 @@ impl ReplicaHost {
     }
 
     /// `entries` is the part of the snapshot that no checkpoint holds.
-    fn install_snapshot(&mut self, staged: StagedSnapshot, entries: Vec<StoreEntry>) {
-        let StagedSnapshot { address, transfer_id, state: applied, store_id, .. } = staged;
+    pub(super) fn install_snapshot(
+        &mut self,
+        address: Address,
+        transfer_id: u64,
+        applied: CommittedState,
+        store_id: StoreId,
+        entries: Vec<StoreEntry>,
+    ) {
         let group_id = address.group_id;
+        self.discard_import(group_id);
         if let Some(outcome) = self.prepare_installation(address, &applied) {
             self.context.storage.drop_spaces(store_id.get_spaces());
             return self.send_outcome(address, transfer_id, outcome);
@@ -320,7 +327,7 @@ impl ReplicaHost {
         let is_durable =
             |_: &GroupId, staged: &mut StagedSnapshot| staged.checkpoint_id.is_some_and(|id| id <= durable_id);
         for (_, staged) in self.staged_snapshots.extract_if(.., is_durable).collect::<Vec<_>>() {
-            self.install_snapshot(staged, Vec::new());
+            self.install_snapshot(staged.address, staged.transfer_id, staged.state, staged.store_id, Vec::new());
         }
     }
 
@@ -328,7 +335,11 @@ impl ReplicaHost {
     pub fn iterate_refused_copies(&self) -> impl Iterator<Item = GroupId> {
         let free_bytes = self.context.storage.get_statistics().free_disk_bytes;
         let group_ids = self.oversized_copies.iterate_refused_groups(free_bytes);
-        group_ids.filter(|&group_id| !self.has_replica(group_id) && !self.staged_snapshots.contains_key(&group_id))
+        group_ids.filter(|&group_id| {
+            !self.has_replica(group_id)
+                && !self.staged_snapshots.contains_key(&group_id)
+                && !self.imports.contains_group(group_id)
+        })
     }
 
     /// Discards the incomplete copies for new members if the disk is full.

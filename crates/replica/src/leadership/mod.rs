@@ -7,6 +7,7 @@ mod barrier;
 mod catch_up;
 mod delegation;
 mod fanout;
+mod file_transfer;
 mod membership;
 mod overlay;
 mod pacing;
@@ -47,6 +48,8 @@ struct Member {
     is_intact: bool,
     /// Its last heartbeat response showed a full disk.
     is_full: bool,
+    /// It has installed a snapshot of this leader, and has yet to reach the entries in memory.
+    has_new_store: bool,
     /// Its last heartbeat response showed no capacity for bulk writes.
     is_busy: bool,
     /// The limit of uncommitted bytes in its last heartbeat response.
@@ -65,7 +68,8 @@ impl Member {
     /// Returns the index after which the leader can send entries to this member. One with a full disk gets no spilled
     /// entries, since only a snapshot lets it delete its obsolete store.
     fn get_sendable_base_index(&self, core: &Core) -> LogIndex {
-        if self.is_live && self.is_full { core.get_log().get_base_index() } else { core.get_retained_base_index() }
+        let has_obsolete_store = self.is_live && self.is_full && !self.has_new_store;
+        if has_obsolete_store { core.get_log().get_base_index() } else { core.get_retained_base_index() }
     }
 
     fn needs_snapshot(&self, core: &Core) -> bool {
@@ -158,6 +162,7 @@ impl Leadership {
                     is_missing: false,
                     is_intact: false,
                     is_full: false,
+                    has_new_store: !configuration.is_voter(id),
                     is_busy: false,
                     window_bytes: None,
                     is_degraded: false,
@@ -268,8 +273,14 @@ impl Leadership {
                     self.needs_reconciliation = true;
                 }
             }
-            Body::QueryResponse { staged_copy, .. } => {
-                self.handle_probe_response(core, context, from, staged_copy.map(|copy| *copy));
+            Body::QueryResponse { staged_copy, staged_files, .. } => {
+                self.handle_probe_response(
+                    core,
+                    context,
+                    from,
+                    staged_copy.map(|copy| *copy),
+                    staged_files.map(|files| *files),
+                );
             }
             Body::SnapshotResponse { transfer_id, outcome } => {
                 self.handle_snapshot_response(core, context, from, transfer_id, outcome);
@@ -304,6 +315,7 @@ impl Leadership {
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
             member.eligible_ticks = member.eligible_ticks.map(|ticks| ticks.saturating_add(1));
+            member.has_new_store &= get_matched_index(core, member.id) < core.get_log().get_base_index();
             member.is_degraded = context.cluster.degraded_nodes.contains(&member.id.get_node_id());
             if member.silent_ticks > context.election_ticks / 2 {
                 member.mark_unreachable();
@@ -333,9 +345,21 @@ impl Leadership {
     fn get_compactable_index(&self, core: &Core) -> LogIndex {
         let members = self.members.iter().filter(|member| !member.needs_snapshot(core));
         let member_indexes = members.map(|member| get_matched_index(core, member.id));
-        let resume_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_resume_index);
-        let resume_indexes = resume_indexes.filter(|&index| index >= core.get_log().get_base_index());
+        let resume_indexes =
+            self.snapshots.iter().flat_map(|sender| [sender.get_resume_index(), sender.get_pinned_index()]);
+        let resume_indexes = resume_indexes.flatten().filter(|&index| index >= core.get_retained_base_index());
         member_indexes.chain(resume_indexes).fold(self.get_evictable_index(core), LogIndex::min)
+    }
+
+    /// Returns whether a snapshot, or a member that is catching up, would have to start again without the spilled entries.
+    pub fn is_spill_required(&self, core: &Core, context: &Context) -> bool {
+        let is_catching_up = |member: &Member| {
+            member.silent_ticks <= context.election_ticks
+                && !member.needs_snapshot(core)
+                && get_matched_index(core, member.id) < core.get_log().get_base_index()
+        };
+        self.snapshots.iter().any(|sender| sender.get_pinned_index().is_some())
+            || self.members.iter().any(is_catching_up)
     }
 
     /// Returns the index up to which no running snapshot and no live member reads entries from memory.
@@ -345,6 +369,7 @@ impl Leadership {
             (progress.next_idx > core.get_log().get_base_index()).then_some(progress.matched)
         });
         let snapshot_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_pinned_index);
+        let snapshot_indexes = snapshot_indexes.filter(|&index| index >= core.get_log().get_base_index());
         member_indexes.chain(snapshot_indexes).fold(core.raft.raft_log.applied, LogIndex::min)
     }
 

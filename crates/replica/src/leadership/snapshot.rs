@@ -11,12 +11,13 @@ use std::collections::VecDeque;
 
 use coppicedb_protocol::{LogIndex, MonotonicTime};
 
+use super::file_transfer::FileTransfer;
 use super::snapshot_pacer::{SnapshotPacer, charge_chunk};
 use super::store_copy::{CopyChunk, StoreCopy};
 use super::{Leadership, Member, reset_progress};
 use crate::context::{Context, LargeSnapshot, NO_RECORD};
 use crate::identity::{LogPosition, ReplicaId};
-use crate::message::{Body, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy};
+use crate::message::{Body, CopyPriority, CopyProgress, SnapshotChunk, SnapshotOutcome, StagedCopy, StagedFiles};
 use crate::replica::Core;
 use crate::spaces::StoreEntry;
 
@@ -46,6 +47,7 @@ enum Phase {
     /// Waits for the node to answer a query, so that a dead node costs no reads.
     Probing,
     Streaming(Box<Stream>),
+    Offering(Box<FileTransfer>),
     /// The new replica waits to be added as a learner.
     Installed {
         id: ReplicaId,
@@ -163,6 +165,8 @@ impl SnapshotSender {
         staged_progress: Option<CopyProgress>,
         is_target_full: bool,
     ) {
+        let can_copy_files = context.storage.can_copy_files();
+        let staged_progress = staged_progress.filter(|_| !can_copy_files);
         let disk_bytes = context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
         let mut stream = Box::new(Stream::new(core, context, staged_progress));
         stream.pacer.is_urgent = self.is_urgent;
@@ -177,25 +181,50 @@ impl SnapshotSender {
         // A copy that waited would lose the log from which it resumes. A full member refuses the first chunk and deletes
         // its obsolete store, which can be the room that its competitor waits for.
         let may_be_large = has_capacity || self.resume_index.is_some() || is_target_full;
+        let may_stream = may_be_large && !can_copy_files;
         let may_be_small = disk_bytes <= MAX_SMALL_STORE_CHUNKS * context.config.snapshot_chunk_bytes as u64;
-        let chunk = if may_be_large || may_be_small { stream.read_chunk(core, context, self.is_repair) } else { None };
-        self.phase = match chunk.filter(|chunk| chunk.is_last || may_be_large) {
+        let chunk = if may_stream || may_be_small { stream.read_chunk(core, context, self.is_repair) } else { None };
+        self.phase = match chunk.filter(|chunk| chunk.is_last || may_stream) {
             Some(chunk) => {
                 send_chunk(core, context, self.target, chunk);
                 Phase::Streaming(stream)
             }
+            None if may_be_large && can_copy_files => Phase::Offering(Box::new(FileTransfer::new(core, context))),
             None => Phase::Backoff(context.election_ticks / 2),
         };
+        self.send_offer(core, context);
         context.large_snapshots.extend(self.describe_large_snapshot());
     }
 
+    fn choose_priority(&self, core: &Core, context: &Context) -> CopyPriority {
+        let store_bytes = || context.storage.estimate_disk_bytes(&core.store_id.get_spaces());
+        if self.is_urgent {
+            CopyPriority::Quorum
+        } else if self.is_repair || core.spilled_log.get_size_bytes() > store_bytes() / 2 {
+            CopyPriority::Repair
+        } else {
+            CopyPriority::Move
+        }
+    }
+
+    fn send_offer(&self, core: &Core, context: &mut Context) {
+        let Phase::Offering(transfer) = &self.phase else { return };
+        let log_base =
+            Some(core.get_log().get_position(core.get_log().get_base_index())).filter(|_| !self.must_keep_store);
+        let priority = self.choose_priority(core, context);
+        transfer.send_offer(core, context, (self.target, priority), log_base.unwrap_or_default());
+    }
+
     fn describe_large_snapshot(&self) -> Option<LargeSnapshot> {
-        let Phase::Streaming(stream) = &self.phase else { return None };
-        stream.is_large().then(|| LargeSnapshot {
+        let (is_large, is_paused) = match &self.phase {
+            Phase::Streaming(stream) => (stream.is_large(), stream.pause_ticks > 0),
+            phase => (matches!(phase, Phase::Offering(_)), false),
+        };
+        is_large.then(|| LargeSnapshot {
             receiver: self.target.get_node_id(),
             is_repair: self.is_repair,
             is_urgent: self.is_urgent,
-            is_paused: stream.pause_ticks > 0,
+            is_paused,
         })
     }
 
@@ -208,6 +237,7 @@ impl SnapshotSender {
     pub fn get_pinned_index(&self) -> Option<LogIndex> {
         match &self.phase {
             Phase::Streaming(stream) => Some(stream.copy.index),
+            Phase::Offering(transfer) => Some(transfer.get_index()),
             Phase::Installed { index, .. } => Some(*index),
             Phase::Probing | Phase::Backoff(_) => None,
         }
@@ -228,7 +258,6 @@ impl Leadership {
 
     /// Starts the transfers that are needed and ends the others.
     pub(super) fn update_snapshots(&mut self, core: &Core, context: &mut Context) {
-        let base_index = core.get_log().get_base_index();
         let lagging_members = self.members.iter().filter(|member| member.needs_snapshot(core));
         let lagging_ids: Vec<_> = lagging_members.map(|member| member.id).collect();
         let vacant_nodes = (context.cluster.get_placement(core.group_id).iter())
@@ -240,6 +269,9 @@ impl Leadership {
             .collect();
 
         self.snapshots.retain(|sender| {
+            let is_streaming = matches!(sender.phase, Phase::Streaming(_));
+            let base_index =
+                if is_streaming { core.get_log().get_base_index() } else { core.get_retained_base_index() };
             targets.contains(&sender.target)
                 && !matches!(sender.phase, Phase::Backoff(0))
                 && sender.get_pinned_index().is_none_or(|index| index >= base_index)
@@ -288,10 +320,16 @@ impl Leadership {
         context: &mut Context,
         from: ReplicaId,
         staged_copy: Option<StagedCopy>,
+        staged_files: Option<StagedFiles>,
     ) {
         let is_target_full = self.find_member(from).is_some_and(|member| member.is_full);
         let is_probed = |sender: &&mut SnapshotSender| sender.target == from && matches!(sender.phase, Phase::Probing);
         let Some(sender) = self.snapshots.iter_mut().find(is_probed) else { return };
+        if let Some(transfer) = staged_files.and_then(|files| FileTransfer::resume_transfer(core, context, files)) {
+            sender.phase = Phase::Offering(Box::new(transfer));
+            context.large_snapshots.extend(sender.describe_large_snapshot());
+            return sender.send_offer(core, context);
+        }
         if let Some(StagedCopy { position, .. }) = staged_copy {
             // An earlier leader had applied that entry. This one may be unable to commit it without the receiver.
             let log = &mut core.raft.raft_log;
@@ -329,19 +367,29 @@ impl Leadership {
     pub(super) fn handle_snapshot_response(
         &mut self,
         core: &mut Core,
-        context: &Context,
+        context: &mut Context,
         from: ReplicaId,
         transfer_id: u64,
         outcome: SnapshotOutcome,
     ) {
         let is_addressed = |sender: &&mut SnapshotSender| sender.target.get_node_id() == from.get_node_id();
         let Some(sender) = self.snapshots.iter_mut().find(is_addressed) else { return };
-        let Phase::Streaming(stream) = &mut sender.phase else { return };
-        if stream.transfer_id != transfer_id {
-            return;
-        }
+        let is_accepted = match &sender.phase {
+            Phase::Streaming(stream) if stream.transfer_id == transfer_id => stream.is_accepted(),
+            Phase::Offering(transfer) if transfer.transfer_id == transfer_id => false,
+            _ => return,
+        };
         match outcome {
+            SnapshotOutcome::Accepted { is_source_silent } => {
+                let receiver = (sender.target, sender.choose_priority(core, context));
+                if let Phase::Offering(transfer) = &mut sender.phase
+                    && !transfer.handle_acceptance(core, context, receiver, is_source_silent)
+                {
+                    sender.phase = Phase::Probing;
+                }
+            }
             SnapshotOutcome::Received { chunk_count, pause_ticks, pause, restart_index } => {
+                let Phase::Streaming(stream) = &mut sender.phase else { return };
                 stream.pause_ticks = pause_ticks;
                 stream.silent_ticks = 0;
                 stream.pacer.add_pause(pause, context.now);
@@ -358,10 +406,13 @@ impl Leadership {
                 }
             }
             // A receiver that has restarted no longer knows the transfer, but can have a part of its copy.
-            SnapshotOutcome::Refused if stream.is_accepted() => sender.phase = Phase::Probing,
+            SnapshotOutcome::Refused if is_accepted => sender.phase = Phase::Probing,
             SnapshotOutcome::Installed(index) if sender.target == from => {
                 sender.phase = Phase::Backoff(0);
                 reset_progress(core, from, index);
+                if let Some(member) = self.find_member_mut(from) {
+                    member.has_new_store = true;
+                }
                 if core.get_configuration().contains(from) {
                     core.raft.send_append(from.0);
                 }
@@ -395,6 +446,16 @@ impl Leadership {
                             send_chunk(core, context, sender.target, chunk.clone());
                         }
                     }
+                }
+                Phase::Offering(transfer) => {
+                    transfer.silent_ticks += 1;
+                    if transfer.silent_ticks > 3 * context.election_ticks {
+                        sender.resume_index = Some(transfer.get_index());
+                        sender.phase = Phase::Probing;
+                    } else if !transfer.poll_export(context) {
+                        sender.phase = Phase::Backoff(context.election_ticks);
+                    }
+                    sender.send_offer(core, context);
                 }
                 Phase::Probing => send_probe(core, context, sender.target),
                 Phase::Backoff(ticks) => *ticks = ticks.saturating_sub(1),

@@ -20,7 +20,7 @@ const LIMIT_DURATION: Duration = Duration::from_secs(1);
 pub(crate) fn charge_chunk(budget: &Budget, size_bytes: usize, is_repair: bool, now: MonotonicTime) -> Duration {
     let max_pause =
         if is_repair { Duration::from_secs_f64(size_bytes as f64 / MIN_REPAIR_BYTES_PER_SECOND) } else { MAX_PAUSE };
-    budget.charge_step(Step::from_bytes(JobKind::Copy, size_bytes as u64), max_pause, now.into())
+    budget.charge_step(Step::from_bytes(JobKind::Copy, size_bytes as u64 * 20 / 3), max_pause, now.into())
 }
 
 #[derive(Default)]

@@ -52,6 +52,8 @@ pub(crate) struct Core {
     pub repair_checkpoint: CheckpointId,
     pub raft: Raft,
     pub spilled_log: SpilledLog,
+    /// As of the last tick it leads, and a snapshot or a reachable member depends on entries that can leave the memory.
+    pub is_spill_required: bool,
     /// The last record that changed the term or the vote.
     pub term_sequence: LogSequence,
     /// The end of the replica's first turn, or of the last that logged a non-empty entry. `None` during such a turn.
@@ -174,6 +176,7 @@ impl Replica {
                 repair_checkpoint: CheckpointId(0),
                 raft,
                 spilled_log: SpilledLog::default(),
+                is_spill_required: false,
                 term_sequence: NO_RECORD,
                 last_entry_time: None,
                 has_logged_entry: false,
@@ -371,6 +374,8 @@ impl Replica {
             }
         }
         self.repair_receiver.handle_tick(context);
+        self.core.is_spill_required =
+            self.leadership.as_ref().is_some_and(|leadership| leadership.is_spill_required(&self.core, context));
         self.compact_logs(context);
     }
 

@@ -4,6 +4,7 @@ use coppicedb_protocol::LogIndex;
 
 use super::{Core, Replica};
 use crate::context::Context;
+use crate::identity::LogPosition;
 
 /// Bounds the size of the checkpoint state, which lists every chunk.
 const MAX_CHUNK_COUNT: usize = 8_192;
@@ -14,8 +15,20 @@ impl Core {
         self.spilled_log.get_base_index().unwrap_or(LogIndex::MAX).min(self.get_log().get_base_index())
     }
 
+    /// Returns whether the log is known to have `position`, and has every later entry.
+    pub fn retains_position(&self, position: LogPosition) -> bool {
+        if position.index >= self.get_log().get_base_index() {
+            return self.raft.raft_log.match_term(position.index, position.term);
+        }
+        let chunk = self.spilled_log.iterate_chunks_after(position.index).next();
+        chunk.is_some_and(|chunk| chunk.previous_index <= position.index && chunk.term == Some(position.term))
+    }
+
     /// Returns the size of missed entries above which a snapshot copies at most 1.5 times as much.
     fn compute_spill_limit_bytes(&self, context: &Context) -> u64 {
+        if self.is_spill_required {
+            return u64::MAX;
+        }
         let store_bytes = context.storage.estimate_disk_bytes(&self.store_id.get_spaces());
         (store_bytes / 3 * 2).max(context.config.min_spill_limit_bytes)
     }
@@ -67,7 +80,7 @@ impl Replica {
         let has_needed_entries = self.compactable_index == 0 || self.compactable_index >= log.get_base_index();
         let should_start = || {
             has_needed_entries
-                && context.storage.compute_spill_headroom_bytes() > 0
+                && context.storage.compute_spill_headroom_bytes(core.is_spill_required) > 0
                 && log.get_size_bytes() as u64 <= core.compute_spill_limit_bytes(context)
         };
         if context.is_spill_queue_full() {

@@ -2,6 +2,7 @@
 
 mod concurrent_moves;
 mod disk_proofs;
+mod file_copies;
 mod harness;
 mod member_health;
 mod random_faults;

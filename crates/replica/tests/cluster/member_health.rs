@@ -76,11 +76,17 @@ fn test_snapshot_does_not_pause_while_the_quorum_needs_its_receiver() {
         observation.request_count = 100;
         budget.record_observation(observation, end_time);
         let _ = budget.charge_step(Step::from_bytes(JobKind::Scan, 1 << 20), SECOND, end_time);
-        let config = ReplicaConfig { log_memory_bytes: 256 << 10, budget, ..Default::default() };
+        let config = ReplicaConfig {
+            log_memory_bytes: 256 << 10,
+            snapshot_chunk_bytes: 2 << 20,
+            snapshot_bytes_per_second: 1 << 30,
+            budget,
+            ..Default::default()
+        };
         let mut cluster = Cluster::with_group(3, config);
         cluster.kill_process(2);
         for index in 0..100u8 {
-            let value = Bytes::from(vec![index; 32 << 10]);
+            let value = Bytes::from(vec![index; 384 << 10]);
             let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
             cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
             cluster.write_durably(GROUP);
@@ -189,7 +195,7 @@ fn test_late_chunk_of_a_deposed_leader_deletes_no_current_store() {
     cluster.network.queue_filter = Some(|from, to, text| {
         from == 0
             && ((to == 1 && text.contains("Heartbeat"))
-                || (text.contains("SnapshotChunk") && !text.contains("sequence: 0")))
+                || (text.contains("SnapshotOffer") && text.contains("copy: Some")))
     });
     (0..1_000).for_each(|_| _ = cluster.write_durably(GROUP));
     cluster.start_machine(2);

@@ -280,58 +280,6 @@ fn test_snapshot_finishes_although_the_writes_meanwhile_exceed_the_log_memory() 
 }
 
 #[test]
-fn test_snapshot_resumes_after_a_transfer_an_election_and_a_silence() {
-    let list_sent_bytes =
-        |cluster: &mut Cluster| [0, 1, 2].map(|index| cluster.get_host(index).get_statistics().sent_snapshot_bytes);
-    let mut cluster = start_slow_snapshot();
-    cluster.wait_for_convergence();
-    let store_bytes = list_sent_bytes(&mut cluster)[0];
-    for (placement, isolated_index) in [([1, 0, 3], None), ([1, 0, 3], Some(0)), ([0, 1, 3], Some(3))] {
-        let mut cluster = start_slow_snapshot();
-        cluster.wait_until(|cluster| list_sent_bytes(cluster)[0] > store_bytes * 2 / 3);
-        if let Some(index) = isolated_index {
-            cluster.isolate_machine(index);
-        }
-        cluster.set_placement(GROUP, placement.to_vec());
-        write_many(&mut cluster, 3);
-        cluster.run_for(8 * SECOND);
-        let earlier_bytes = list_sent_bytes(&mut cluster)[0];
-        cluster.network.cut_links.clear();
-        cluster.verify_groups();
-        let later_bytes = list_sent_bytes(&mut cluster).iter().sum::<u64>() - earlier_bytes;
-        assert!(
-            (1..store_bytes * 2 / 3).contains(&later_bytes),
-            "isolated_index={isolated_index:?}, later_bytes={later_bytes}, store_bytes={store_bytes}"
-        );
-    }
-}
-
-#[test]
-fn test_snapshot_resumes_from_the_checkpoint_of_a_restarted_receiver() {
-    let get_sent_bytes = |cluster: &mut Cluster| cluster.get_host(0).get_statistics().sent_snapshot_bytes;
-    let mut cluster = start_slow_snapshot();
-    cluster.wait_for_convergence();
-    let store_bytes = get_sent_bytes(&mut cluster);
-    for stop_machine in [Cluster::kill_process, Cluster::cut_power] {
-        let mut cluster = start_slow_snapshot();
-        cluster.wait_until(|cluster| get_sent_bytes(cluster) > store_bytes * 2 / 3);
-        cluster.wait_until(|cluster| cluster.get_host(3).begin_checkpoint().is_some());
-        write_many(&mut cluster, 2);
-        cluster.run_for(SECOND);
-        stop_machine(&mut cluster, 3);
-        write_many(&mut cluster, 2);
-        let earlier_bytes = get_sent_bytes(&mut cluster);
-        cluster.start_machine(3);
-        cluster.verify_groups();
-        let later_bytes = get_sent_bytes(&mut cluster) - earlier_bytes;
-        assert!(
-            (1..store_bytes * 2 / 3).contains(&later_bytes),
-            "later_bytes={later_bytes}, store_bytes={store_bytes}"
-        );
-    }
-}
-
-#[test]
 fn test_snapshot_waits_while_the_disk_of_its_receiver_is_full() {
     let mut cluster = start_slow_snapshot();
     cluster.run_for(SECOND);

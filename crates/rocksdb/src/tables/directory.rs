@@ -29,7 +29,7 @@ const REPLACEMENT_FILE_NAME: &str = "manifest.partial";
 /// Returns how the work of `purpose` is paced, unless its caller does that or waits for it.
 pub(crate) fn find_work_kind(purpose: IoPurpose) -> Option<WorkKind> {
     match purpose {
-        IoPurpose::Request | IoPurpose::Scrub => None,
+        IoPurpose::Request | IoPurpose::Copy | IoPurpose::Scrub => None,
         IoPurpose::Checkpoint => Some(WorkKind::Checkpoint),
         IoPurpose::CheckpointMerge => Some(WorkKind::CheckpointMerge),
         IoPurpose::SliceMerge => Some(WorkKind::SliceMerge),
@@ -196,7 +196,8 @@ impl Directory for TableDirectory {
 
     fn create_file(&self, name: FileName, expected_bytes: u64, purpose: IoPurpose) -> io::Result<Box<dyn FileWriter>> {
         let path = self.get_path(name);
-        let kind = find_work_kind(purpose).unwrap_or(WorkKind::Checkpoint);
+        let default_kind = if purpose == IoPurpose::Copy { WorkKind::Copy } else { WorkKind::Checkpoint };
+        let kind = find_work_kind(purpose).unwrap_or(default_kind);
         let writer = TableWriter::create_for_work(Arc::clone(&self.files), &path, expected_bytes, kind)?;
         Ok(Box::new(PacedWriter { writer, files: Arc::clone(&self.files), kind, path, size_bytes: 0 }))
     }

@@ -68,10 +68,12 @@ pub(crate) enum WorkKind {
     SliceMerge,
     /// A compaction whose only purpose is to free disk space.
     Reclaim,
+    /// The files of a snapshot. The replica that receives it sets its rate.
+    Copy,
 }
 
 impl WorkKind {
-    const COUNT: usize = 4;
+    const COUNT: usize = 5;
 
     /// Returns that of the calling thread.
     fn get_current() -> Self {

@@ -97,6 +97,7 @@ impl State {
             WorkKind::Checkpoint => 2.0 * self.load.checkpoint_backlog - 1.0,
             WorkKind::CheckpointMerge => self.checkpoint_merge_backlog - EVEN_BACKLOG,
             WorkKind::SliceMerge | WorkKind::Reclaim => self.slice_backlog - EVEN_BACKLOG,
+            WorkKind::Copy => 0.0,
         };
         lag.clamp(0.0, MAX_LAG)
     }
@@ -223,6 +224,9 @@ impl Pacing {
 
     /// Sleeps after a write that began at `started_at`, until the next one is due and the budget permits it.
     pub(super) fn wait_after_write(&self, kind: WorkKind, size_bytes: u64, started_at: Instant) {
+        if kind == WorkKind::Copy {
+            return;
+        }
         let mut state = self.state.lock();
         let step_time = state.compute_step_time(kind, size_bytes);
         let max_pause = state.compute_max_pause(kind, size_bytes);

@@ -38,7 +38,7 @@ pub(crate) enum Input {
 #[derive(Clone, Copy)]
 pub(crate) enum Worker {
     Log,
-    /// The index of one of the two checkpoint workers.
+    /// The index of one of the checkpoint workers.
     Checkpoint(usize),
     Prefetch,
 }
@@ -48,7 +48,7 @@ pub(super) struct ShardThread {
     log_worker: LogWorker,
     checkpoint_worker: CheckpointWorker,
     log_job: Option<LogJob>,
-    checkpoint_jobs: [Option<CheckpointJob>; 2],
+    checkpoint_jobs: [Option<CheckpointJob>; CheckpointJob::MAX_RUNNING_COUNT],
     /// Results that reach the node later than they were read, so that writes and checkpoints can come between.
     prefetch_events: Vec<StorageEvent>,
     next_turn_at: Duration,
@@ -133,7 +133,7 @@ impl ShardThread {
             log_worker,
             checkpoint_worker,
             log_job: None,
-            checkpoint_jobs: [None, None],
+            checkpoint_jobs: Default::default(),
             prefetch_events: Vec::new(),
             next_turn_at: Duration::MAX,
             inputs: Vec::new(),
@@ -370,7 +370,7 @@ impl World {
         }
         for job in output.checkpoint_jobs {
             let index = thread.checkpoint_jobs.iter().position(Option::is_none);
-            let index = index.expect("the checkpoint workers have more than two jobs");
+            let index = index.expect("a checkpoint worker is idle");
             thread.checkpoint_jobs[index] = Some(job);
             workers.push(Worker::Checkpoint(index));
         }

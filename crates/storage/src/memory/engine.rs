@@ -8,9 +8,11 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
 use super::MemoryDisk;
+use super::copy::{MemoryExport, MemoryImport};
 use super::damage::DamageReports;
 use crate::{
-    DamageId, DamagedRange, Engine, EngineReader, EngineStatus, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer,
+    DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, ScanStep, SpaceId, StorageError,
+    Visitor, WriteBuffer,
 };
 
 type EngineKey = (SpaceId, Key);
@@ -182,6 +184,18 @@ impl Engine for MemoryDisk {
         Box::new(self.get_contents())
     }
 
+    fn can_copy_files(&self) -> bool {
+        true
+    }
+
+    fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export> {
+        Some(Arc::new(MemoryExport::new(&self, spaces)))
+    }
+
+    fn begin_import(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineImport> {
+        Box::new(MemoryImport { disk: Self::clone(&self), first_space: spaces.start, stream: Vec::new() })
+    }
+
     fn take_damaged_ranges(&self) -> Vec<DamagedRange> {
         let state = self.0.lock();
         state.damage_reports.take_ranges(&state.image.engine)
@@ -194,7 +208,7 @@ impl Engine for MemoryDisk {
     fn get_status(&self) -> Result<EngineStatus, StorageError> {
         let state = self.0.lock();
         Ok(EngineStatus {
-            used_bytes: state.image.engine.size_bytes,
+            used_bytes: state.image.engine.size_bytes + state.imported_bytes,
             is_cold: state.is_cold,
             is_backlogged: state.is_backlogged,
             stalled_compaction_tick_count: state.stalled_compaction_tick_count,

@@ -3,6 +3,7 @@
 //! To crash a node, drop its [`crate::Storage`] and workers, optionally call [`MemoryDisk::lose_power`], and open
 //! [`MemoryDisk::create_disk`] again. Jobs run inline, so [`MemoryDisk::fail_after`] is what stops one halfway.
 
+mod copy;
 mod damage;
 mod engine;
 mod file_system;
@@ -38,6 +39,8 @@ struct DiskState {
     rng: fastrand::Rng,
     capacity_bytes: u64,
     replaced_store_bytes: u64,
+    /// The size of the unfinished imports.
+    imported_bytes: u64,
     /// The current and the full size of the reserve.
     reserve_bytes: (u64, u64),
     is_cold: bool,
@@ -52,6 +55,7 @@ impl DiskState {
     fn get_used_bytes(&self) -> u64 {
         self.reserve_bytes.0
             + self.replaced_store_bytes
+            + self.imported_bytes
             + self.image.engine.size_bytes
             + self.image.spill_files.values().map(|file| file.contents.len() as u64).sum::<u64>()
             + self.image.files.values().map(MemoryFile::get_size_bytes).sum::<u64>()
@@ -83,6 +87,7 @@ impl MemoryDisk {
             rng: fastrand::Rng::with_seed(seed),
             capacity_bytes: 1 << 40,
             replaced_store_bytes: 0,
+            imported_bytes: 0,
             reserve_bytes: (0, 0),
             is_cold: false,
             is_backlogged: false,

@@ -6,6 +6,7 @@
 
 mod access;
 mod checkpointer;
+mod copies;
 mod damage;
 mod health;
 mod log_writer;
@@ -20,6 +21,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use copies::{ExportRead, Import};
 pub use damage::{DamageId, DamagedRange};
 pub use health::{StorageHealth, StorageStatistics};
 pub use open::{Opened, Recovery};
@@ -31,6 +33,7 @@ use self::maintenance::Maintenance;
 use self::memory_budget::MemoryBudget;
 use crate::cache::ItemCache;
 use crate::checkpoint::CheckpointTask;
+use crate::copy::CopyWorker;
 use crate::log::{LogProgress, SegmentPool};
 use crate::store::Layers;
 use crate::{
@@ -57,6 +60,7 @@ pub(crate) enum EventKind {
     CheckpointWritten(Result<(), StorageError>),
     MaintenanceFinished(Result<(), StorageError>),
     SpillTasksFinished,
+    CopyTasksFinished(CopyWorker, Result<(), StorageError>),
     Prefetched(Box<PrefetchJob>),
 }
 
@@ -75,6 +79,7 @@ pub struct Storage {
     log_writer: LogWriter,
     checkpointer: Checkpointer,
     maintenance: Maintenance,
+    copies: copies::Copies,
     memory_budget: MemoryBudget,
 
     disk_usage: DiskUsage,
@@ -171,13 +176,12 @@ impl Storage {
         self.checkpointer.mark_awaited();
     }
 
-    /// Returns the next job for a checkpoint worker. At most two are in flight: a checkpoint, which takes seconds, and
-    /// the maintenance of log segments, buffers and spill files.
+    /// Returns the next job for a checkpoint worker. At most [`CheckpointJob::MAX_RUNNING_COUNT`] are in flight.
     pub fn take_checkpoint_job(&mut self) -> Option<CheckpointJob> {
         if self.get_failure().is_some() {
             return None;
         }
-        if let Some(task) = self.maintenance.take_task(&self.pool) {
+        if let Some(task) = self.maintenance.take_task(&self.pool).or_else(|| self.copies.take_task()) {
             return Some(CheckpointJob(task));
         }
         let may_wait = self.checkpointer.get_backlog().tick_count < MAX_SPILL_WAIT_TICKS;
@@ -216,6 +220,10 @@ impl Storage {
                 self.maintenance.finish_task(&result);
             }
             EventKind::SpillTasksFinished => self.maintenance.finish_spill_job(),
+            EventKind::CopyTasksFinished(worker, result) => {
+                self.latch_fatal_error(&result);
+                self.finish_copy_job(worker);
+            }
             EventKind::Prefetched(job) => self.finish_prefetch(*job),
         }
     }

@@ -138,6 +138,7 @@ impl Storage {
             prefetches: Default::default(),
             log_writer: LogWriter::new(next_batch, log_progress, !log.records.is_empty()),
             checkpointer: Checkpointer::new(&checkpoint, log.size_bytes),
+            copies: Default::default(),
             maintenance: Maintenance::new(spill_files.unwrap_or_default()),
             memory_budget: MemoryBudget::new(&config),
             config,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::{SpillFile, Storage};
 
 /// Spill files leave this fraction of the volume free for compactions, or the size of the store if that is less, as on a
-/// volume that other programs have filled. They always leave twice the reserve.
+/// volume that other programs have filled. They also leave twice the reserve.
 const MIN_FREE_DIVISOR: u64 = 10;
 
 impl Storage {
@@ -31,11 +31,13 @@ impl Storage {
     }
 
     /// Returns the size by which the spill files may grow. If it is negative, the owner must drop that much.
-    pub fn compute_spill_headroom_bytes(&self) -> i64 {
+    /// `is_required` tells that a copy cannot finish without them. They then leave only one and a half reserves.
+    pub fn compute_spill_headroom_bytes(&self, is_required: bool) -> i64 {
         let (usage, queue) = (self.disk_usage, self.maintenance.get_spill_queue());
         let reserved_bytes = usage.limit_reserve(self.config.reserved_disk_bytes);
         let compaction_bytes = (usage.total_bytes / MIN_FREE_DIVISOR).min(self.engine_status.used_bytes);
-        let min_free_bytes = compaction_bytes.max(2 * reserved_bytes);
+        let min_free_bytes =
+            if is_required { reserved_bytes / 2 * 3 } else { compaction_bytes.max(2 * reserved_bytes) };
         let free_bytes = usage.free_bytes.saturating_add(queue.get_pending_removal_bytes());
         i64::try_from(free_bytes).unwrap_or(i64::MAX) - (min_free_bytes + queue.get_pending_write_bytes()) as i64
     }

@@ -6,7 +6,9 @@
 mod checkpoint;
 pub(crate) mod contents;
 mod damage;
+mod export;
 mod files;
+mod import;
 mod inspection;
 mod merge_worker;
 mod scrubber;
@@ -14,14 +16,15 @@ pub(crate) mod store_set;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use contents::Contents;
 pub use contents::TableTotals;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineReader, EngineStatus, ReadAhead, ScanStep, SpaceId,
-    StorageError, Visitor, WriteBuffer, WriteLoad,
+    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, ReadAhead,
+    ScanStep, SpaceId, StorageError, Visitor, WriteBuffer, WriteLoad,
 };
 pub use merge_worker::{Merge, MergeStep};
 pub use scrubber::{RepairStep, Scrubber};
@@ -147,6 +150,18 @@ impl Engine for StoreEngine {
         Box::new(EngineSnapshot { contents: self.stores.get_contents().select_stores(spaces), engine: self })
     }
 
+    fn can_copy_files(&self) -> bool {
+        true
+    }
+
+    fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export> {
+        Some(Arc::new(export::StoreExport::new(self, contents::split_space(spaces.start).0)?))
+    }
+
+    fn begin_import(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineImport> {
+        Box::new(import::StoreImport::new(self, contents::split_space(spaces.start).0))
+    }
+
     fn confirm_recovery(&self) -> Result<(), StorageError> {
         self.stores.confirm_recovery()?;
         self.scheduler.wake_workers();
@@ -167,7 +182,7 @@ impl Engine for StoreEngine {
         let totals = self.stores.get_totals();
         let scrubbed_bytes = self.stores.damage.lock().scrubbed_bytes;
         Ok(self.scheduler.complete_status(EngineStatus {
-            used_bytes: totals.size_bytes,
+            used_bytes: totals.size_bytes + self.stores.imported_bytes.load(Ordering::Relaxed),
             memory_bytes: totals.memory_bytes + self.stores.memory_limits.block_cache_bytes as u64,
             mean_value_bytes: totals.mean_value_bytes,
             scrubbed_bytes,

@@ -4,7 +4,7 @@
 //! all stores are therefore at one checkpoint, which is no older than the last one that was reported.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use coppicedb_model::Key;
@@ -44,6 +44,8 @@ pub struct StoreSet {
     pub(super) files: Mutex<FileRegistry>,
     pub(super) merges: Mutex<RunningMerges>,
     pub(super) damage: Mutex<DamageState>,
+    /// The size of the files of unfinished imports.
+    pub(super) imported_bytes: AtomicU64,
     contents: Mutex<Arc<Contents>>,
     is_recovery_confirmed: AtomicBool,
     /// The first error that must stop the node.
@@ -146,6 +148,7 @@ impl StoreSet {
             manifest: Mutex::new(manifest),
             merges: Mutex::default(),
             damage: Mutex::new(damage),
+            imported_bytes: AtomicU64::new(0),
             contents: Mutex::new(Arc::new(contents)),
             is_recovery_confirmed: AtomicBool::new(false),
             failure: OnceLock::new(),

@@ -88,7 +88,7 @@ impl Table {
         Ok(())
     }
 
-    fn find_key_lists(&self, group_indexes: Range<u32>) -> Option<Range<u64>> {
+    pub(super) fn find_key_lists(&self, group_indexes: Range<u32>) -> Option<Range<u64>> {
         let index = &self.get_tail().index;
         let start = index.get_key_list_offset(group_indexes.start).filter(|_| self.has_tail())?;
         let end = index.get_key_list_offset(group_indexes.end).unwrap_or(self.get_record().key_list_bytes);

@@ -12,6 +12,7 @@ pub(crate) mod index;
 pub(crate) mod key;
 mod key_file;
 pub(crate) mod ranges;
+pub(crate) mod receiver;
 pub(crate) mod tail;
 mod writer;
 
@@ -341,7 +342,7 @@ impl Table {
         StoreError::DamagedBlock { table_number: self.get_id().number, block_index: block.index }
     }
 
-    fn read_extent(
+    pub(crate) fn read_extent(
         &self,
         directory: &dyn Directory,
         file: &dyn File,

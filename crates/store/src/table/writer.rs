@@ -1,5 +1,7 @@
 //! Writes a table file and its key file in one pass.
 
+use std::sync::Arc;
+
 use coppicedb_model::{Key, KeyRange, get_next_key};
 
 use super::block::append_entry;
@@ -11,7 +13,7 @@ use super::key_file::KeyListBuilder;
 use super::ranges::RangeSet;
 use super::tail::{ColumnSummary, ShrinkageSample, Tail};
 use super::{Table, TableRecord};
-use crate::directory::{FileName, TableOutput};
+use crate::directory::{File, FileName, TableOutput};
 use crate::{StoreConfig, StoreError};
 
 /// Builds one table from entries in ascending order. After an error it can only be dropped.
@@ -155,7 +157,7 @@ impl TableWriter {
     pub fn finish_table(mut self) -> Result<Table, StoreError> {
         self.finish_block()?;
         self.finish_key_list()?;
-        let TableOutput { id, mut table_writer, mut keys_writer } = self.output;
+        let id = self.output.id;
         let deleted_ranges = RangeSet::from_iter(self.deleted_ranges);
         let entry_range = self.first_key.map(|start| KeyRange { start, end: get_next_key(&self.last_key) });
         let range = (entry_range.iter().chain(deleted_ranges.get_ranges()).cloned())
@@ -172,11 +174,7 @@ impl TableWriter {
         };
         let mut frame = tail.encode_contents(&filter);
         seal_frame(&mut frame, id, FramePosition::Tail);
-        let [table_name, keys_name] = [FileName::Table(id.number), FileName::Keys(id.number)];
-        table_writer.append_data(&frame).map_err(describe_error(table_name))?;
-        keys_writer.append_data(&frame).map_err(describe_error(keys_name))?;
-        let file = table_writer.finish_file().map_err(describe_error(table_name))?;
-        keys_writer.finish_file().map_err(describe_error(keys_name))?;
+        let file = self.output.finish_files(&frame)?;
         let record = TableRecord {
             id,
             data_bytes: self.data_bytes,
@@ -190,6 +188,18 @@ impl TableWriter {
     }
 }
 
-fn describe_error(name: FileName) -> impl Fn(std::io::Error) -> StoreError {
+impl TableOutput {
+    /// Ends both files with `tail_frame`, makes them durable, and returns the table file.
+    pub(super) fn finish_files(mut self, tail_frame: &[u8]) -> Result<Arc<dyn File>, StoreError> {
+        let [table_name, keys_name] = [FileName::Table(self.id.number), FileName::Keys(self.id.number)];
+        self.table_writer.append_data(tail_frame).map_err(describe_error(table_name))?;
+        self.keys_writer.append_data(tail_frame).map_err(describe_error(keys_name))?;
+        let file = self.table_writer.finish_file().map_err(describe_error(table_name))?;
+        self.keys_writer.finish_file().map_err(describe_error(keys_name))?;
+        Ok(file)
+    }
+}
+
+pub(super) fn describe_error(name: FileName) -> impl Fn(std::io::Error) -> StoreError {
     move |error| StoreError::from_io(format_args!("cannot write file={name}"), &error)
 }
