@@ -100,14 +100,12 @@ def test_wrong_credentials_are_refused(cluster):
             client.list_tables()
 
 
-def test_unsupported_features_are_named(client, cluster, table):
+def test_unsupported_features_are_named(client, table):
     with expect_error("ValidationException", "encryption at rest"):
         client.update_table(TableName=table, SSESpecification={"Enabled": True})
-    with expect_error("ValidationException", "Streams"):
-        client.update_table(TableName=table, StreamSpecification={"StreamEnabled": True})
     with expect_error("UnknownOperationException", "PartiQL"):
         client.execute_statement(Statement="SELECT * FROM inventory")
     with expect_error("UnknownOperationException", "coppice backup"):
         client.create_backup(TableName=table, BackupName="nightly")
-    with expect_error("UnknownOperationException", "Streams"):
-        boto3.client("dynamodbstreams", endpoint_url=cluster.endpoints[0]).list_streams()
+    with expect_error("UnknownOperationException", "Kinesis destinations"):
+        client.describe_kinesis_streaming_destination(TableName=table)

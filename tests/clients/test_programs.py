@@ -15,6 +15,18 @@ def test_javascript_sdk_and_electrodb_use_indexes():
     subprocess.run(["node", "--test", "indexes.test.js"], cwd=DIRECTORY / "javascript", check=True, timeout=300)
 
 
+def test_javascript_sdk_reads_a_stream():
+    subprocess.run(["node", "--test", "streams.test.js"], cwd=DIRECTORY / "javascript", check=True, timeout=300)
+
+
+def test_wallet_copy_example():
+    command = [sys.executable, DIRECTORY.parent.parent / "examples" / "wallet_copy.py", "--use-aws-credentials"]
+    assert subprocess.check_output(command, text=True, timeout=300).splitlines() == [
+        "applied 200 trades; the copy's gold after each was {500}",
+        "the copy equals the table: True",
+    ]
+
+
 def test_auction_house_example():
     command = [sys.executable, DIRECTORY.parent.parent / "examples" / "auction_house.py", "--use-aws-credentials"]
     assert subprocess.check_output(command, text=True, timeout=300).splitlines() == [

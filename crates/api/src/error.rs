@@ -32,6 +32,7 @@ pub(crate) enum ErrorKind {
     /// The form of `ResourceNotFound` in the operations on backups.
     TableNotFound,
     ResourceInUse,
+    TrimmedDataAccess,
     ConditionalCheckFailed,
     TransactionCanceled,
     IdempotentParameterMismatch,
@@ -76,6 +77,7 @@ impl ErrorKind {
             Self::ResourceNotFound | Self::TableDropped => (400, DYNAMODB_NAMESPACE, "ResourceNotFoundException"),
             Self::TableNotFound => (400, DYNAMODB_NAMESPACE, "TableNotFoundException"),
             Self::ResourceInUse => (400, DYNAMODB_NAMESPACE, "ResourceInUseException"),
+            Self::TrimmedDataAccess => (400, DYNAMODB_NAMESPACE, "TrimmedDataAccessException"),
             Self::ConditionalCheckFailed => (400, DYNAMODB_NAMESPACE, "ConditionalCheckFailedException"),
             Self::TransactionCanceled | Self::TransactionSchemaMismatch => {
                 (400, DYNAMODB_NAMESPACE, "TransactionCanceledException")

@@ -46,12 +46,15 @@ define_operations!(
     DescribeContinuousBackups,
     DescribeEndpoints,
     DescribeLimits,
+    ListStreams,
+    DescribeStream,
+    GetShardIterator,
+    GetRecords,
 );
 
 /// Substrings of the targets of unsupported operations, and the feature that each belongs to.
-const UNSUPPORTED_FEATURES: [(&str, &str); 10] = [
-    ("DynamoDBStreams", "Streams"),
-    ("Kinesis", "Streams"),
+const UNSUPPORTED_FEATURES: [(&str, &str); 9] = [
+    ("Kinesis", "Kinesis destinations"),
     ("Execute", "PartiQL"),
     ("Backup", "this operation; use `coppice backup`"),
     ("Restore", "this operation; use `coppice restore`"),
@@ -65,8 +68,10 @@ const UNSUPPORTED_FEATURES: [(&str, &str); 10] = [
 impl Operation {
     /// Parses the value of an `X-Amz-Target` header.
     pub(crate) fn from_target(target: &[u8]) -> Result<Self, ApiError> {
-        let name = target.strip_prefix(b"DynamoDB_20120810.").unwrap_or_default();
-        Self::ALL.iter().copied().find(|operation| operation.get_name().as_bytes() == name).ok_or_else(|| {
+        let is_named = |operation: &Self| {
+            target.strip_suffix(operation.get_name().as_bytes()) == Some(operation.get_target_prefix().as_bytes())
+        };
+        Self::ALL.iter().copied().find(is_named).ok_or_else(|| {
             let target = String::from_utf8_lossy(target);
             let feature = UNSUPPORTED_FEATURES.iter().find(|(substring, _)| target.contains(substring));
             let feature = feature.map_or("this operation", |(_, feature)| feature);
@@ -75,8 +80,18 @@ impl Operation {
         })
     }
 
+    /// Returns what precedes the name in the `X-Amz-Target` header.
+    pub fn get_target_prefix(self) -> &'static str {
+        match self {
+            Self::ListStreams | Self::DescribeStream | Self::GetShardIterator | Self::GetRecords => {
+                "DynamoDBStreams_20120810."
+            }
+            _ => "DynamoDB_20120810.",
+        }
+    }
+
     pub(crate) fn is_multi_item_read(self) -> bool {
-        matches!(self, Self::Query | Self::Scan | Self::BatchGetItem | Self::TransactGetItems)
+        matches!(self, Self::Query | Self::Scan | Self::BatchGetItem | Self::TransactGetItems | Self::GetRecords)
     }
 
     /// Returns whether the operation can change items or tables.
@@ -95,6 +110,7 @@ impl Operation {
             | Self::ListTables => Role::ReadOnly,
             Self::ListTagsOfResource | Self::DescribeTimeToLive | Self::DescribeContinuousBackups => Role::ReadOnly,
             Self::DescribeEndpoints | Self::DescribeLimits => Role::ReadOnly,
+            Self::ListStreams | Self::DescribeStream | Self::GetShardIterator | Self::GetRecords => Role::ReadOnly,
             Self::PutItem | Self::UpdateItem | Self::DeleteItem | Self::TransactWriteItems | Self::BatchWriteItem => {
                 Role::ReadWrite
             }

@@ -6,46 +6,24 @@
 use crate::client::call_group;
 use crate::host::{FeedHost, IDLE_INTERVAL};
 use crate::reads::IndexAddress;
-use coppicedb_model::{KeyRange, TableId};
+use crate::tasks::{POLL_INTERVAL, run_feed_tasks};
+use coppicedb_model::KeyRange;
 use coppicedb_protocol::{CatalogRequest, ClientRequest, FeedRecord, FeedRequest, FeedResponse};
-use futures_util::future::{join_all, pending, select};
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::future::{join_all, select};
 use std::cell::{Cell, RefCell};
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::{pin::pin, time::Duration};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs every unfinished backfill while `is_coordinator` holds.
 pub(crate) async fn run_backfills(host: &impl FeedHost, is_coordinator: &Cell<bool>) {
-    let running_ids = &RefCell::new(BTreeSet::new());
-    let mut backfills = FuturesUnordered::new();
-    loop {
-        let map = host.get_map();
-        let is_due = |feed: &FeedRecord| !feed.unfilled_ranges.is_empty() && feed.start.sequence.is_some();
-        for feed in map.feeds.iterate_feeds().filter(|feed| is_coordinator.get() && is_due(feed)) {
-            if running_ids.borrow_mut().insert(feed.id) {
-                let root_group_id = map.tables[&feed.definition.table_id].root_group_id;
-                let address = IndexAddress { feed_id: feed.id, root_group_id };
-                let ranges = feed.unfilled_ranges.iter().cloned().map(RefCell::new).collect();
-                backfills.push(async move {
-                    let backfill = Backfill { host, address, ranges };
-                    select(pin!(backfill.fill_index()), pin!(backfill.wait_until_obsolete(is_coordinator))).await;
-                    running_ids.borrow_mut().remove(&address.feed_id);
-                });
-            }
-        }
-        let progress = async {
-            while backfills.next().await.is_some() {}
-            pending::<()>().await;
-        };
-        let pause = host.sleep_for(if is_coordinator.get() { POLL_INTERVAL } else { IDLE_INTERVAL });
-        select(pin!(progress), pin!(pause)).await;
-    }
-}
-
-fn is_backfilling(host: &impl FeedHost, feed_id: TableId) -> bool {
-    host.get_map().feeds.get_feed(feed_id).is_some_and(|feed| !feed.unfilled_ranges.is_empty())
+    let is_due = |feed: &FeedRecord| !feed.unfilled_ranges.is_empty() && feed.start.sequence.is_some();
+    run_feed_tasks(host, is_coordinator, is_due, async |feed| {
+        let address = IndexAddress { feed_id: feed.id, root_group_id: feed.source_group_id };
+        let ranges = feed.unfilled_ranges.iter().cloned().map(RefCell::new).collect();
+        Backfill { host, address, ranges }.fill_index().await;
+    })
+    .await;
 }
 
 struct Backfill<'a, H> {
@@ -56,12 +34,6 @@ struct Backfill<'a, H> {
 }
 
 impl<H: FeedHost> Backfill<'_, H> {
-    async fn wait_until_obsolete(&self, is_coordinator: &Cell<bool>) {
-        while is_coordinator.get() && is_backfilling(self.host, self.address.feed_id) {
-            self.host.sleep_for(IDLE_INTERVAL).await;
-        }
-    }
-
     /// Never returns, because it repeats its last request until the node's map shows the result.
     async fn fill_index(&self) {
         let save_progress = async {
@@ -120,11 +92,12 @@ impl<H: FeedHost> Backfill<'_, H> {
 mod tests {
     use super::*;
     use crate::FeedClient;
+    use coppicedb_model::TableId;
     use coppicedb_protocol::{
         ClientResponse, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResponse, JobRequest, JobResponse,
         NodeId, Timestamp, Watermarks,
     };
-    use futures_util::FutureExt;
+    use futures_util::{FutureExt, future::pending};
     use std::sync::Arc;
 
     /// Answers at once, except that the first wait times out and that saving never ends.

@@ -1,10 +1,9 @@
 //! Typed requests to the cluster. After any error, the caller can repeat them.
 
-use crate::{FeedClient, FeedHost};
-use coppicedb_model::TableId;
+use crate::FeedClient;
 use coppicedb_protocol::{
-    ClientRequest, ClientResponse, FeedRequest, FeedResponse, GroupError, GroupId, GroupRequest, GroupResponse,
-    JobRequest, JobResponse, Watermarks,
+    ClientRequest, ClientResponse, FeedRecord, FeedRequest, FeedResponse, GroupError, GroupId, GroupRequest,
+    GroupResponse, JobRequest, JobResponse, Watermarks,
 };
 
 pub(crate) async fn call_node(host: &impl FeedClient, request: JobRequest) -> Option<JobResponse> {
@@ -30,15 +29,10 @@ pub(crate) async fn call_group(
     }
 }
 
-/// Returns recent watermarks of `feed_id`. They hold for every read of the feed that starts after this call. They can be
+/// Returns recent watermarks of `feed`. They hold for every read of the feed that starts after this call. They can be
 /// below those of an earlier call, and are 0 until the feed's start has passed its barrier.
-pub async fn fetch_watermarks(host: &impl FeedHost, feed_id: TableId) -> Result<Watermarks, GroupError> {
-    let map = host.get_map();
-    if map.is_table_dropped(feed_id) {
-        return Err(GroupError::TableDropped);
-    }
-    let group_id = map.tables.get(&feed_id).ok_or(GroupError::NotReady)?.root_group_id;
-    match call_group(host, Some(group_id), FeedRequest::GetWatermarks { feed_id }).await? {
+pub async fn fetch_watermarks(client: &impl FeedClient, feed: &FeedRecord) -> Result<Watermarks, GroupError> {
+    match call_group(client, Some(feed.source_group_id), FeedRequest::GetWatermarks { feed_id: feed.id }).await? {
         FeedResponse::Watermarks(watermarks) => Ok(watermarks),
         _ => Err(GroupError::Unknown),
     }

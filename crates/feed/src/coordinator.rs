@@ -5,7 +5,7 @@
 
 use crate::client::call_group;
 use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL};
-use crate::watermarks::{Marks, Round, WatermarkTracker};
+use crate::watermarks::{Barrier, BarrierTracker, Marks, Round, WatermarkTracker};
 use coppicedb_protocol::{CatalogRequest, ClientRequest, ClusterMap, FeedRequest, FeedResponse, GroupId, Timestamp};
 use futures_util::future::join_all;
 use std::{cell::Cell, collections::BTreeMap, sync::Arc, time::Duration};
@@ -20,6 +20,7 @@ struct Coordinator {
     /// The sequence of each group's latest mark.
     previous_sequences: BTreeMap<GroupId, Timestamp>,
     tracker: WatermarkTracker,
+    barriers: BarrierTracker,
     /// A group of the latest round has reported waiting readers.
     has_readers: bool,
 }
@@ -85,11 +86,11 @@ impl Coordinator {
         tracing::trace!(?round);
         self.has_readers = marks.values().any(|mark| mark.has_readers);
         self.tracker.record_round(&map, &round, &earlier_sequences);
-        let (feed_version, sequence) = round.get_barrier();
+        let Some(Barrier { feed_version, start, end }) = self.barriers.record_round(&round) else { return };
         let mut barriers = map.feeds.iterate_feeds().flat_map(|feed| feed.end.into_iter().chain([feed.start]));
         if barriers.any(|barrier| barrier.is_completed_by(feed_version)) {
-            let request = CatalogRequest::CompleteFeedBarriers { feed_version, sequence };
-            // Each round repeats the request until the map shows its result.
+            let request = CatalogRequest::CompleteFeedBarriers { feed_version, start, end };
+            // Later rounds repeat the request until the map shows its result.
             let _ = host.execute_request(ClientRequest::Catalog(request)).await;
         }
     }

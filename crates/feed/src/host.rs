@@ -15,6 +15,8 @@ pub struct FeedConfig {
     pub round_interval: Duration,
     /// That pause while consistent reads wait for rounds.
     pub fast_round_interval: Duration,
+    /// The pause between two samples of a stream, at least 1 ms. It is the resolution of the ages of records.
+    pub sample_interval: Duration,
 }
 
 impl Default for FeedConfig {
@@ -23,6 +25,7 @@ impl Default for FeedConfig {
             batch_interval: Duration::from_millis(10),
             round_interval: Duration::from_millis(100),
             fast_round_interval: Duration::from_millis(5),
+            sample_interval: Duration::from_secs(2),
         }
     }
 }

@@ -36,10 +36,31 @@ impl Round {
             lowest_queue_heads,
         })
     }
+}
 
-    /// Returns a feed version, and a sequence above which every change is captured with at least that version.
-    pub(crate) fn get_barrier(&self) -> (u64, Timestamp) {
-        (self.lowest_feed_version, self.highest_sequence)
+/// The sequences for the starts and the ends of feeds up to `feed_version`.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Barrier {
+    pub feed_version: u64,
+    /// Every change with a higher sequence is captured with that version, and every later change has a higher sequence.
+    pub start: Timestamp,
+    /// At least `start`, and the sequence of every write that was acknowledged before that version.
+    pub end: Timestamp,
+}
+
+/// Finds a [`Barrier`] in two rounds. One would not do, because a transaction is acknowledged before its items change,
+/// and because a group's clock can be behind the highest sequence of a round.
+#[derive(Default)]
+pub(crate) struct BarrierTracker {
+    /// The lowest feed version and the highest sequence of the first round.
+    first_round: Option<(u64, Timestamp)>,
+}
+
+impl BarrierTracker {
+    pub(crate) fn record_round(&mut self, round: &Round) -> Option<Barrier> {
+        let closed_round = self.first_round.take_if(|(_, sequence)| round.lowest_closed >= *sequence);
+        self.first_round.get_or_insert((round.lowest_feed_version, round.highest_sequence));
+        closed_round.map(|(feed_version, start)| Barrier { feed_version, start, end: round.highest_sequence })
     }
 }
 
@@ -109,8 +130,7 @@ impl WatermarkTracker {
     ) {
         self.feeds.retain(|&feed_id, _| map.feeds.get_feed(feed_id).is_some());
         for feed in map.feeds.iterate_feeds() {
-            let table = map.tables.get(&feed.definition.table_id);
-            let ticket = table.and_then(|table| earlier_sequences.get(&table.root_group_id).copied());
+            let ticket = earlier_sequences.get(&feed.source_group_id).copied();
             self.feeds.entry(feed.id).or_default().record_round(feed, round, ticket.unwrap_or_default());
         }
     }
@@ -123,7 +143,8 @@ impl WatermarkTracker {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coppicedb_protocol::{FeedBarrier, FeedDefinition, FeedSchema, GroupRecord, StreamSchema};
+    use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
+    use coppicedb_protocol::{FeedBarrier, FeedDefinition, FeedSchema, GroupRecord, StreamSchema, StreamViewType};
 
     const FEED: TableId = TableId(2);
     const FEED_VERSION: u64 = 5;
@@ -133,8 +154,17 @@ mod tests {
         for id in (1..=group_count).map(GroupId) {
             map.groups.insert(id, GroupRecord { id, members: Vec::new(), target_members: Vec::new(), is_active: true });
         }
-        let stream =
-            StreamSchema { shard_count: 1, is_sharded_by_hash_key: false, has_old_image: true, has_new_image: true };
+        let hash_key = KeyAttribute { name: "id".into(), key_type: KeyType::String };
+        let stream = StreamSchema {
+            table_name: "items".into(),
+            key_schema: KeySchema { hash_key, sort_key: None },
+            created_unix_ms: 1,
+            generation_unix_ms: 1,
+            parent_unix_ms: None,
+            view_type: StreamViewType::KeysOnly,
+            shard_count: 1,
+            is_sharded_by_hash_key: false,
+        };
         let definition = FeedDefinition {
             table_id: TableId(1),
             name: "s".into(),
@@ -142,8 +172,21 @@ mod tests {
             parent_id: None,
         };
         let start = FeedBarrier { feed_version: FEED_VERSION, sequence: None };
-        map.feeds
-            .set_feed(FEED, Some(FeedRecord { id: FEED, definition, start, end, unfilled_ranges: Vec::new() }.into()));
+        map.feeds.set_feed(
+            FEED,
+            Some(
+                FeedRecord {
+                    id: FEED,
+                    definition,
+                    start,
+                    end,
+                    unfilled_ranges: Vec::new(),
+                    retention_seconds: 1,
+                    source_group_id: GroupId(1),
+                }
+                .into(),
+            ),
+        );
         map
     }
 
@@ -199,9 +242,19 @@ mod tests {
     fn test_watermarks_advance_only_from_the_barrier_on() {
         let (tracker, map) = (&mut WatermarkTracker::default(), &build_map(2, None));
         let marks = [build_mark(10), FeedMark { feed_version: FEED_VERSION - 1, ..build_mark(20) }];
-        assert_eq!(build_round(map, marks.clone()).unwrap().get_barrier(), (FEED_VERSION - 1, Timestamp(20)));
         assert_eq!(run_round(tracker, map, marks), (0, 0));
         assert_eq!(run_round(tracker, map, [build_mark(30), build_mark(40)]), (30, 0));
+    }
+
+    #[test]
+    fn test_barrier_waits_for_slow_clocks_and_for_the_intents_of_its_first_round() {
+        let (mut tracker, map) = (BarrierTracker::default(), &build_map(2, None));
+        let mut run_round = |marks| tracker.record_round(&build_round(map, marks).unwrap());
+        assert_eq!(run_round([build_mark(10), FeedMark { feed_version: FEED_VERSION - 1, ..build_mark(20) }]), None);
+        assert_eq!(run_round([build_mark(19), build_mark(30)]), None);
+        assert_eq!(run_round([build_mark(35), FeedMark { closed: Timestamp(15), ..build_mark(40) }]), None);
+        let expected = Barrier { feed_version: FEED_VERSION - 1, start: Timestamp(20), end: Timestamp(50) };
+        assert_eq!(run_round([build_mark(45), build_mark(50)]), Some(expected));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use crate::tree::{LeafRecord, Tree};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     AttemptId, GroupLoad, GroupResponse, Inspection, InspectionRequest, LeaderContext, MonotonicTime, PartitionKind,
-    PartitionView, get_encoded_bytes,
+    PartitionView, StreamLoad, get_encoded_bytes,
 };
 use std::collections::BTreeMap;
 
@@ -51,6 +51,20 @@ pub(crate) fn measure_leaves(tree: &Tree, migrations: &Migrations) -> GroupLoad 
         load.size_bytes += leaf.get_size_bytes();
     }
     load
+}
+
+/// Returns [`GroupLoad::stream_loads`].
+pub(crate) fn measure_streams(group: &Group) -> Vec<StreamLoad> {
+    let loads = group.feeds.get_stream_ids().iter().filter_map(|&feed_id| {
+        let range = feed_id.get_range();
+        let parts = group.tree.leaves.iter_overlapping(&range).map(|(_, leaf)| {
+            let (size_bytes, record_rate) = (leaf.get_size_bytes(), leaf.traffic.get_write_rate());
+            let byte_rate = record_rate * size_bytes as f64 / leaf.record.shape.usage.item_count.max(1) as f64;
+            StreamLoad { feed_id, size_bytes, record_rate, byte_rate }
+        });
+        parts.reduce(StreamLoad::add_part)
+    });
+    loads.collect()
 }
 
 /// Returns the age in milliseconds of each attempt that is in doubt.

@@ -2,7 +2,7 @@
 
 use crate::expiry::{Expirer, ExpiryDemand, ExpiryPermit, find_expiry_demand};
 use crate::group::Group;
-use crate::inspection::{find_in_doubt_attempts, inspect_group, measure_leaves};
+use crate::inspection::{find_in_doubt_attempts, inspect_group, measure_leaves, measure_streams};
 use crate::migration::{
     MAX_STEPS_PER_TURN, MigrationDestination, MigrationSource, Settlement, SuspensionEvent, handle_step_result,
     read_finished_recovery,
@@ -59,8 +59,14 @@ impl PartitionLeader {
             spread_version: self.reshaper.get_spread_version(),
             drop_version: self.table_dropper.get_finished_version(),
             feed_backlogs: self.list_feed_backlogs(),
+            stream_loads: self.list_stream_loads(),
             ..measure_leaves(&self.group.tree, &self.group.migrations)
         }
+    }
+
+    /// Returns [`GroupLoad::stream_loads`].
+    pub fn list_stream_loads(&self) -> Vec<coppicedb_protocol::StreamLoad> {
+        measure_streams(&self.group)
     }
 
     /// Returns the ranges of the group's leaves in key order, as of the leader's latest write.

@@ -190,14 +190,13 @@ pub enum CatalogRequest {
     FindRefusal { call: CallIdentity },
     /// Answered by `ExpiryDelay`.
     GetExpiryDelay,
-    /// Creates a generation of a stream, and begins to end its parent. Answered by the feed's hidden `Table`, whose
-    /// `Delete` deletes the feed. So does that of its source table.
-    CreateStream { definition: crate::FeedDefinition, created_unix_ms: u64, call: CallIdentity },
-    /// Begins to end a stream without a successor. Its records stay. Answered by `Done`.
-    EndStream { feed_id: TableId, call: CallIdentity },
-    /// Reports a round in which every group had `feed_version`, and whose highest sequence was `sequence`. Answered by
-    /// `Done`.
-    CompleteFeedBarriers { feed_version: u64, sequence: Timestamp },
+    /// Answered by `Streams`, for one table name or for all. The tables may have been deleted.
+    ListStreams { table_name: Option<String> },
+    /// Deletes those of these generations of streams that have an end. Answered by `Done`.
+    DeleteGenerations { feed_ids: Vec<TableId> },
+    /// Reports a round in which every group had `feed_version`, and whose highest sequence was `start`. A later round,
+    /// whose highest sequence was `end`, found every change with a commit timestamp up to `start` made. Answered by `Done`.
+    CompleteFeedBarriers { feed_version: u64, start: Timestamp, end: Timestamp },
     /// Stores the progress of a backfill that has not ended. Without a range, it ends. Answered by `Done`.
     SaveBackfill { feed_id: TableId, unfilled_ranges: Vec<KeyRange> },
 }
@@ -206,11 +205,7 @@ impl CatalogRequest {
     /// Returns the call of a change, or `None` for a read.
     pub fn get_call(&self) -> Option<CallIdentity> {
         match *self {
-            Self::Create { call, .. }
-            | Self::Update { call, .. }
-            | Self::Delete { call, .. }
-            | Self::CreateStream { call, .. }
-            | Self::EndStream { call, .. } => Some(call),
+            Self::Create { call, .. } | Self::Update { call, .. } | Self::Delete { call, .. } => Some(call),
             Self::Describe { .. }
             | Self::List { .. }
             | Self::FindDeleted { .. }
@@ -219,6 +214,8 @@ impl CatalogRequest {
             | Self::FindRefusal { .. }
             | Self::CompleteFeedBarriers { .. }
             | Self::SaveBackfill { .. }
+            | Self::ListStreams { .. }
+            | Self::DeleteGenerations { .. }
             | Self::GetExpiryDelay => None,
         }
     }
@@ -251,6 +248,8 @@ pub enum CatalogResponse {
     Done,
     /// The table has no index with this name that the change applies to.
     IndexNotFound(String),
+    /// The generations of streams, oldest first.
+    Streams(Vec<Arc<crate::FeedRecord>>),
 }
 
 /// An operation that a node executes for a client.

@@ -80,6 +80,39 @@ pub struct GroupLoad {
     pub spread_version: u64,
     /// The queues that have records.
     pub feed_backlogs: Vec<FeedBacklog>,
+    /// The generations of streams of which the group has leaves.
+    pub stream_loads: Vec<StreamLoad>,
+}
+
+/// The size and the growth of a generation of a stream, or of a part of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct StreamLoad {
+    pub feed_id: TableId,
+    pub size_bytes: u64,
+    /// New records per second.
+    pub record_rate: f64,
+    /// Their bytes per second.
+    pub byte_rate: f64,
+}
+
+impl StreamLoad {
+    /// Returns the sum with another part of the same generation.
+    pub fn add_part(mut self, part: Self) -> Self {
+        self.size_bytes += part.size_bytes;
+        self.record_rate += part.record_rate;
+        self.byte_rate += part.byte_rate;
+        self
+    }
+
+    /// Returns the load of each generation in all of `loads`.
+    pub fn sum_by_feed<'a>(loads: impl Iterator<Item = &'a GroupLoad>) -> std::collections::BTreeMap<TableId, Self> {
+        let mut sums = std::collections::BTreeMap::<TableId, Self>::new();
+        for &part in loads.flat_map(|load| &load.stream_loads) {
+            sums.entry(part.feed_id).and_modify(|sum| *sum = sum.add_part(part)).or_insert(part);
+        }
+        sums
+    }
 }
 
 /// The changes that one group has yet to deliver to a feed.

@@ -1,6 +1,6 @@
 //! The settings of a table, which the catalog and the manifests of backups store.
 
-use crate::{IndexRecord, SplitLimits};
+use crate::{IndexRecord, SplitLimits, StreamChange, StreamSettings};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
@@ -25,6 +25,8 @@ pub struct TableSettings {
     pub indexes: Vec<IndexRecord>,
     /// The traffic for which the table is spread in advance.
     pub warm_throughput: Option<WarmThroughput>,
+    /// The stream of the table's changes.
+    pub stream: StreamSettings,
 }
 
 /// Item reads and writes per second that a table is prepared for.
@@ -129,6 +131,7 @@ impl TableSettings {
                     self.indexes.iter_mut().filter(|index| name.as_ref().is_none_or(|name| index.name == *name));
                 indexes.for_each(|index| index.feed_id = IndexRecord::NO_FEED);
             }
+            TableChange::ChangeStream(change) => self.stream.apply_change(change)?,
             TableChange::SetSplitLimits(limits) => self.split_limits = limits,
             TableChange::SetWarmThroughput { read_rate, write_rate } => {
                 let current = self.warm_throughput.unwrap_or_default();
@@ -176,6 +179,8 @@ pub enum TableChange {
     SetIndexThroughput(String, (u64, u64)),
     /// Discards the entries of the index with this name, or of all indexes, and backfills them.
     RebuildIndexes(Option<String>),
+    /// Changes `stream`.
+    ChangeStream(StreamChange),
 }
 
 impl TableChange {

@@ -99,9 +99,7 @@ impl Simulation {
         | ClientRequest::Catalog(
             CatalogRequest::Create { call, .. }
             | CatalogRequest::Update { call, .. }
-            | CatalogRequest::Delete { call, .. }
-            | CatalogRequest::CreateStream { call, .. }
-            | CatalogRequest::EndStream { call, .. },
+            | CatalogRequest::Delete { call, .. },
         ) = request
         {
             let random_nonce = self.fork_rng().u32(UNIQUE_ID_NONCE + 1..);

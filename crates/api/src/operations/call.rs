@@ -2,13 +2,13 @@
 //!
 //! Invariant: within one execution of a request, a table name always resolves to the same table. A request reaches
 //! a table only through [`Call::resolve_table`], [`Call::fetch_record`] or [`Call::execute_table_request`], which check
-//! the key's permission first.
+//! the key's permission first, and a stream only after [`Call::require_table`].
 
 use super::decoding::ReturnConsumedCapacity;
 use super::earlier_tries::EarlierTryCheck;
 use super::encoding::{begin_element, begin_member, write_member};
 use super::legacy::ErrorMapping;
-use crate::authentication::compute_replay_window;
+use crate::authentication::{compute_replay_window, get_signing_region};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::request_context::RequestContext;
@@ -130,6 +130,11 @@ impl<'a, B: Backend> Call<'a, B> {
         }
     }
 
+    /// Returns the region of ARNs in the response.
+    pub fn get_region(&self) -> &str {
+        get_signing_region(self.request).unwrap_or("us-east-1")
+    }
+
     pub fn compute_replay_window(&self) -> Option<ReplayWindow> {
         compute_replay_window(&self.server.config, self.request, SystemTime::now())
     }
@@ -161,7 +166,7 @@ impl<'a, B: Backend> Call<'a, B> {
         Ok(table)
     }
 
-    fn require_table(&self, name: &str) -> ApiResult {
+    pub fn require_table(&self, name: &str) -> ApiResult {
         self.context.permissions.require_table(name).map_err(ApiError::from_denial)
     }
 
@@ -223,14 +228,15 @@ impl<'a, B: Backend> Call<'a, B> {
         }
     }
 
-    /// Adds the names of the index and its table to an error that a backlog has caused.
-    pub fn name_backlogged_index(&self, error: &mut ApiError) {
+    /// Adds the names of the feed and its table to an error that a backlog has caused.
+    pub fn name_backlogged_feed(&self, error: &mut ApiError) {
         let Some(feed_id) = error.backlogged_feed_id else { return };
         let map = self.server.backend.get_cluster_map();
         if let Some(FeedDefinition { table_id, name, .. }) = map.feeds.get_feed(feed_id).map(|feed| &feed.definition)
             && let Some(table) = map.tables.get(table_id)
         {
-            error.message += &format!("; index={name:?} is too far behind table={:?}", table.name);
+            let feed = if name.is_empty() { "the stream".into() } else { format!("index={name:?}") };
+            error.message += &format!("; {feed} is too far behind table={:?}", table.name);
         }
     }
 

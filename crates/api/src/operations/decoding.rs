@@ -22,7 +22,6 @@ pub(super) fn decode_input<'a, T: Deserialize<'a>>(body: &'a [u8]) -> ApiResult<
 pub(super) fn create_unsupported_error(parameter: &str) -> ApiError {
     let feature = match parameter {
         "VectorIndexes" | "VectorIndexUpdates" => "vector indexes",
-        "StreamSpecification" => "Streams",
         "SSESpecification" => "encryption at rest; encrypt the data volume",
         "ReplicaUpdates" | "MultiRegionConsistency" => "global tables",
         "OnDemandThroughput" => "throughput limits",

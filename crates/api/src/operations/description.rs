@@ -4,7 +4,6 @@ use super::call::Call;
 use super::decoding::{decode_input, require_range};
 use super::index_definitions::{describe_index, describe_key_schema, describe_throughput};
 use crate::Backend;
-use crate::authentication::get_signing_region;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::{format_table_arn, parse_table_name};
 use coppicedb_protocol::{CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, TableRecord};
@@ -43,11 +42,16 @@ impl<B: Backend> Call<'_, B> {
         );
         let billing_mode = if settings.provisioned_throughput.is_some() { "PROVISIONED" } else { "PAY_PER_REQUEST" };
         let warm_throughput = settings.warm_throughput.unwrap_or_default();
+        let status = match record.is_deleting {
+            true => "DELETING",
+            false if self.is_stream_changing(record).await => "UPDATING",
+            false => "ACTIVE",
+        };
         let mut description = json!({
             "TableName": name,
-            "TableArn": format_table_arn(get_signing_region(self.request).unwrap_or("us-east-1"), name),
+            "TableArn": format_table_arn(self.get_region(), name),
             "TableId": format!("{:08x}-0000-4000-8000-{created_unix_ms:012x}", id.0),
-            "TableStatus": if record.is_deleting { "DELETING" } else { "ACTIVE" },
+            "TableStatus": status,
             "CreationDateTime": *created_unix_ms as f64 / 1e3,
             "AttributeDefinitions": definitions.collect::<Value>(),
             "KeySchema": describe_key_schema(std::slice::from_ref(&key_schema.hash_key), key_schema.sort_key.as_slice()),
@@ -71,6 +75,7 @@ impl<B: Backend> Call<'_, B> {
                 description[member] = indexes.into();
             }
         }
+        self.add_stream_members(record, &mut description);
         description
     }
 

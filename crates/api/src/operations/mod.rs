@@ -15,6 +15,9 @@ mod index_reads;
 mod legacy;
 mod page;
 mod read;
+mod stream_catalog;
+mod stream_names;
+mod stream_reads;
 mod table;
 mod table_settings;
 mod transaction;
@@ -67,7 +70,7 @@ async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, o
         };
         output.push(b'}');
         let Err(mut error) = result else { return Ok(()) };
-        call.name_backlogged_index(&mut error);
+        call.name_backlogged_feed(&mut error);
         // A transaction's digest covers its keys, as the cached schema encodes them.
         let is_stale = matches!(
             error.kind,
@@ -96,6 +99,10 @@ async fn execute_large_operation<B: Backend>(
         Operation::Scan => return call.scan_items(output).await,
         Operation::BatchGetItem => return call.read_batch(output).await,
         Operation::BatchWriteItem => return call.write_batch(output).await,
+        Operation::GetRecords => return call.get_records(output).await,
+        Operation::GetShardIterator => call.get_shard_iterator().await?,
+        Operation::ListStreams => call.list_streams().await?,
+        Operation::DescribeStream => call.describe_stream().await?,
         Operation::CreateTable => call.create_table().await?,
         Operation::DescribeTable => call.describe_table().await?,
         Operation::ListTables => call.list_tables().await?,

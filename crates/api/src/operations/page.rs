@@ -74,7 +74,7 @@ pub(super) struct PageBounds {
     pub range: KeyRange,
     pub direction: Direction,
     pub limit: usize,
-    is_query: bool,
+    pub is_query: bool,
 }
 
 impl PageInput<'_> {

@@ -3,6 +3,7 @@
 use super::call::Call;
 use super::decoding::{BoundedList, decode_input, refuse_parameters, require_length, require_parameter, require_range};
 use super::index_definitions::{IndexInput, IndexUpdate, build_index_changes};
+use super::stream_catalog::StreamSpecification;
 use super::table_settings::{TagList, collect_tags};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
@@ -35,8 +36,8 @@ struct TableInput {
     global_secondary_indexes: Option<BoundedList<IndexInput, MAX_GLOBAL_INDEX_COUNT>>,
     local_secondary_indexes: Option<BoundedList<IndexInput, MAX_LOCAL_INDEX_COUNT>>,
     global_secondary_index_updates: Option<BoundedList<IndexUpdate, { 2 * MAX_GLOBAL_INDEX_COUNT }>>,
-    // Tools send the following with values that select no feature.
     stream_specification: Option<StreamSpecification>,
+    // Tools send the following with values that select no feature.
     #[serde(rename = "SSESpecification")]
     encryption_specification: Option<EncryptionSpecification>,
     table_class: Option<String>,
@@ -126,13 +127,6 @@ impl WarmThroughput {
     }
 }
 
-/// Its other members have no meaning while streams are disabled.
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct StreamSpecification {
-    stream_enabled: bool,
-}
-
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
 struct EncryptionSpecification {
@@ -153,7 +147,6 @@ impl TableInput {
     fn decode(body: &[u8]) -> ApiResult<Self> {
         let input: Self = decode_input(body)?;
         refuse_parameters([
-            ("StreamSpecification", input.stream_specification.as_ref().is_some_and(|stream| stream.stream_enabled)),
             (
                 "SSESpecification",
                 input.encryption_specification.as_ref().is_some_and(EncryptionSpecification::is_enabled),
@@ -260,6 +253,9 @@ impl<B: Backend> Call<'_, B> {
         if let Some(throughput) = input.warm_throughput {
             settings.apply_change(throughput.to_change()?).map_err(ApiError::from_invalid_input)?;
         }
+        if let Some(stream) = input.stream_specification.filter(|stream| stream.stream_enabled) {
+            settings.stream.apply_change(stream.into_change()?).map_err(ApiError::from_invalid_input)?;
+        }
         let request = CatalogRequest::Create {
             name: name.into(),
             key_schema,
@@ -290,12 +286,18 @@ impl<B: Backend> Call<'_, B> {
         let definitions = collect_elements("AttributeDefinitions", input.attribute_definitions)?;
         let updates = collect_elements("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates)?;
         changes.extend(build_index_changes(updates, &definitions)?);
+        let stream_change = input.stream_specification.map(StreamSpecification::into_change).transpose()?;
+        changes.extend(stream_change.map(TableChange::ChangeStream));
         if changes.is_empty() {
-            let message = "UpdateTable needs GlobalSecondaryIndexUpdates, BillingMode, ProvisionedThroughput, WarmThroughput or DeletionProtectionEnabled";
+            let message = "UpdateTable needs GlobalSecondaryIndexUpdates, StreamSpecification, BillingMode, ProvisionedThroughput, WarmThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
-        let call = self.compute_identity();
-        self.change_table(name, CatalogRequest::Update { name: name.into(), changes, call }).await
+        let request = CatalogRequest::Update { name: name.into(), changes, call: self.compute_identity() };
+        let record = self.execute_table_request(name, request).await?;
+        if stream_change.is_some() {
+            self.wait_for_stream_change(&record).await;
+        }
+        Ok(json!({ "TableDescription": self.build_description(&record).await }))
     }
 
     pub async fn delete_table(&self) -> ApiResult<Value> {

@@ -78,7 +78,7 @@ fn test_invalid_table_definitions_are_refused() {
             (json!({ "KeySchema": [build_element("pk", "HASH"), build_element("id", "RANGE")] }), "\"id\" is missing"),
             (json!({ "BillingMode": "PROVISIONED" }), "ProvisionedThroughput is required"),
             (json!({ "GlobalSecondaryIndexes": [{ "IndexName": "by_owner" }] }), "KeySchema"),
-            (json!({ "StreamSpecification": { "StreamEnabled": true } }), "Streams"),
+            (json!({ "StreamSpecification": { "StreamEnabled": true } }), "StreamViewType"),
             (json!({ "SSESpecification": { "SSEType": "KMS" } }), "encryption at rest"),
             (json!({ "Tags": [{ "Key": "", "Value": "" }] }), "a tag key=0"),
         ] {

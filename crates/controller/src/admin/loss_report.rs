@@ -14,6 +14,8 @@ pub struct GroupRecovery {
     pub has_controller: bool,
     /// The tables whose indexes this request has begun to rebuild.
     pub reindexed_tables: Vec<String>,
+    /// The tables whose stream this request has disabled, and replaced by a new one.
+    pub replaced_stream_tables: Vec<String>,
 }
 
 /// What one data group may have lost.

@@ -10,6 +10,7 @@ pub(crate) mod processes;
 pub(crate) mod removal;
 pub(crate) mod replica_check;
 pub(crate) mod status;
+pub(crate) mod streams;
 pub(crate) mod types;
 
 use crate::LedGroup;

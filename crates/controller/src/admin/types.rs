@@ -1,7 +1,9 @@
 //! Admin requests and their responses. Their JSON forms are the admin API and the `--json` output of the CLI.
 
 use crate::{BlockedMove, GroupRecovery};
-use coppicedb_protocol::{Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind};
+use coppicedb_protocol::{
+    Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind, StreamOptions,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -43,6 +45,10 @@ pub enum AdminRequest {
     SetLimits { table: String, size_bytes: Option<u64>, write_rate: Option<u32>, read_rate: Option<u32> },
     /// Discards the entries of an index, and starts its backfill. Answered by `Message`.
     RebuildIndex { table: String, index: String },
+    /// Changes the given options of a table's streams. Answered by `Message`, which states all of them.
+    SetStream { table: String, options: StreamOptions },
+    /// Deletes the disabled streams of a table, which may have been deleted. Answered by `Message`.
+    DeleteStreams { table_name: String },
     /// Starts to move every replica off a node. Answered by `Message`; `Status` shows the progress.
     DrainNode { node_id: NodeId },
     /// Lets a draining node host replicas again. Answered by `Message`.
@@ -116,6 +122,7 @@ impl AdminRequest {
             | Self::Split { table, .. }
             | Self::Migrate { table, .. }
             | Self::RebuildIndex { table, .. }
+            | Self::SetStream { table, .. }
             | Self::SetLimits { table, .. } => Some(table),
             _ => None,
         }
@@ -213,6 +220,9 @@ pub struct ClusterStatus {
     /// The secondary indexes of those tables.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<IndexStatus>,
+    /// The streams that have not expired, also those of deleted tables.
+    #[serde(default)]
+    pub streams: Vec<crate::StreamStatus>,
     /// The repairs and drains that wait for a node in another failure domain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_moves: Vec<BlockedMove>,

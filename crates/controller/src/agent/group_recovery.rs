@@ -1,5 +1,5 @@
 //! The steps of [`crate::AdminRequest::RecoverGroups`]: a survey of all nodes, the command to each survivor, and the wait
-//! for each group's report. The indexes are then rebuilt.
+//! for each group's report. The indexes are then rebuilt, and the streams replaced.
 //!
 //! Invariant: no replica changes without the operator's consent, or unless every group without a leader can be recovered.
 
@@ -12,7 +12,7 @@ use crate::messages::{Answer, ControllerRequest, ControllerResponse, Query, enco
 use crate::{AdminError, AdminResponse, AgentOutput, GroupRecovery, RecoveredGroup};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
-    LossReport, MonotonicTime, NodeId, RecoveryProgress, TableChange, Term, decode,
+    LossReport, MonotonicTime, NodeId, RecoveryProgress, StreamChange, TableChange, TableSettings, Term, decode,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,8 +31,8 @@ enum Phase {
         has_polled: bool,
         progress: BTreeMap<GroupId, RecoveryProgress>,
     },
-    /// The controller is asked to rebuild the indexes of `pending_count` further tables.
-    IndexRebuild {
+    /// The controller is asked for `pending_count` further rebuilds of indexes and replacements of streams.
+    FeedRepair {
         response: GroupRecovery,
         pending_count: usize,
     },
@@ -76,7 +76,7 @@ impl RecoveryRun {
             ) => {
                 progress.extend(decode(&payload).map(|state| (*id, state)));
             }
-            (Phase::IndexRebuild { pending_count, .. }, _, Reply::Group(response)) => {
+            (Phase::FeedRepair { pending_count, .. }, _, Reply::Group(response)) => {
                 if let Some(ControllerResponse::Catalog {
                     response: CatalogResponse::Table(_) | CatalogResponse::NotFound,
                     ..
@@ -125,11 +125,11 @@ impl Agent {
                     self.query_members(Operation::RecoverGroups(run), Query::Describe)
                 }
             },
-            Phase::IndexRebuild { response, pending_count: 0 } => {
+            Phase::FeedRepair { response, pending_count: 0 } => {
                 Ok(Step::Done(AdminResponse::GroupRecovery(response.clone())))
             }
-            Phase::IndexRebuild { .. } => Err(AdminError::Unavailable(format!(
-                "the groups serve, but their indexes can differ from their tables; {}",
+            Phase::FeedRepair { .. } => Err(AdminError::Unavailable(format!(
+                "the groups serve, but their indexes and streams can differ from their tables; {}",
                 describe_repetition(&run.group_ids)
             ))),
             Phase::Restart(node_ids) => {
@@ -149,7 +149,7 @@ impl Agent {
                     Err(AdminError::Refused(format!("group_id={id} has a leader, and has never been recovered")))
                 } else if pending_ids.is_empty() {
                     let response = self.build_recovery_response(progress);
-                    self.start_index_rebuild(run, response)
+                    self.start_feed_repair(run, response)
                 } else if now >= run.deadline {
                     Err(create_settlement_error(&run.group_ids, &pending_ids, progress))
                 } else if std::mem::replace(has_polled, !*has_polled) {
@@ -184,19 +184,26 @@ impl Agent {
         Ok(Step::Call(Operation::RecoverGroups(run), targets.collect()))
     }
 
-    /// Any data group can have lost items, index entries, or changes that it had yet to deliver to an index.
-    fn start_index_rebuild(&mut self, mut run: Box<RecoveryRun>, mut response: GroupRecovery) -> StepResult {
+    /// Any data group can have lost items, the values of feeds, or changes that it had yet to deliver to a feed.
+    fn start_feed_repair(&mut self, mut run: Box<RecoveryRun>, mut response: GroupRecovery) -> StepResult {
         if run.accepts_data_loss && !response.groups.is_empty() {
-            let tables =
-                self.get_map().tables.values().filter(|table| !table.is_deleting && !table.settings.indexes.is_empty());
-            response.reindexed_tables = tables.map(|table| table.name.clone()).collect();
+            let list_tables = |has_feed: fn(&TableSettings) -> bool| {
+                let tables =
+                    self.get_map().tables.values().filter(|table| !table.is_deleting && has_feed(&table.settings));
+                tables.map(|table| table.name.clone()).collect()
+            };
+            response.reindexed_tables = list_tables(|settings| !settings.indexes.is_empty());
+            response.replaced_stream_tables = list_tables(|settings| settings.stream.view_type.is_some());
         }
-        let targets = Vec::from_iter(response.reindexed_tables.iter().map(|name| {
-            let (changes, call) = (vec![TableChange::RebuildIndexes(None)], CallIdentity::new(self.rng.u128(..), 1));
-            let request = CatalogRequest::Update { name: name.clone(), changes, call };
+        let rebuilds = response.reindexed_tables.iter().map(|name| (name, TableChange::RebuildIndexes(None)));
+        let replacements =
+            response.replaced_stream_tables.iter().map(|name| (name, TableChange::ChangeStream(StreamChange::Replace)));
+        let targets = Vec::from_iter(rebuilds.chain(replacements).map(|(name, change)| {
+            let call = CallIdentity::new(self.rng.u128(..), 1);
+            let request = CatalogRequest::Update { name: name.clone(), changes: vec![change], call };
             Target::Group(GroupId::CONTROLLER, encode_catalog_request(request))
         }));
-        run.phase = Phase::IndexRebuild { response, pending_count: targets.len() };
+        run.phase = Phase::FeedRepair { response, pending_count: targets.len() };
         Ok(Step::Call(Operation::RecoverGroups(run), targets))
     }
 
@@ -209,6 +216,7 @@ impl Agent {
         });
         GroupRecovery {
             reindexed_tables: Vec::new(),
+            replaced_stream_tables: Vec::new(),
             groups: groups.collect(),
             has_controller: progress.contains_key(&GroupId::CONTROLLER),
         }

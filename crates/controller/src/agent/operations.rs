@@ -16,7 +16,7 @@ use crate::topology::get_down_timeout;
 use crate::{AdminError, AdminRequest, AdminResponse, Confirmation, InitStep};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupId, GroupRequest, GroupResponse, MonotonicTime, NodeId,
-    NodeRecord, NodeState, PeerAddress, SplitLimits, TableChange, TableRecord,
+    NodeRecord, NodeState, PeerAddress, SplitLimits, StreamChange, StreamSettings, TableChange, TableRecord,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -128,7 +128,9 @@ fn finish_change(group_id: GroupId, message: String, response: Option<GroupRespo
                 None => message,
             }),
             ControllerResponse::RepairTimeouts(result) => result,
-            ControllerResponse::Catalog { response: CatalogResponse::Table(_), .. } => Ok(message),
+            ControllerResponse::Catalog { response: CatalogResponse::Table(_) | CatalogResponse::Done, .. } => {
+                Ok(message)
+            }
             ControllerResponse::Catalog { response: CatalogResponse::IndexNotFound(name), .. } => {
                 Err(format!("the table has no index {name}"))
             }
@@ -314,6 +316,34 @@ impl Agent {
                 let request =
                     CatalogRequest::Update { name: table, changes, call: CallIdentity::new(self.rng.u128(..), 1) };
                 start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
+            }
+            AdminRequest::SetStream { table, options } => {
+                let (mut settings, change) =
+                    (self.find_table(&table)?.settings.stream, StreamChange::SetOptions(options));
+                // The controller validates the change against its own settings.
+                settings.view_type = None;
+                settings.apply_change(change).map_err(AdminError::Refused)?;
+                let StreamSettings { retention_seconds, min_shard_count, is_sharded_by_hash_key, .. } = settings;
+                let message = format!(
+                    "streams of table {table} have retention_seconds={retention_seconds}, \
+                     min_shard_count={min_shard_count}, is_sharded_by_hash_key={is_sharded_by_hash_key}"
+                );
+                let (changes, call) =
+                    (vec![TableChange::ChangeStream(change)], CallIdentity::new(self.rng.u128(..), 1));
+                let request = CatalogRequest::Update { name: table, changes, call };
+                start_change(GroupId::CONTROLLER, encode_catalog_request(request), message)
+            }
+            AdminRequest::DeleteStreams { table_name } => {
+                let feed_ids = self.get_map().feeds.list_disabled_generations(&table_name);
+                if feed_ids.is_empty() {
+                    return Err(AdminError::NotFound(format!("table {table_name} has no disabled stream")));
+                }
+                let request = encode_catalog_request(CatalogRequest::DeleteGenerations { feed_ids });
+                start_change(
+                    GroupId::CONTROLLER,
+                    request,
+                    format!("the disabled streams of table {table_name} are deleted"),
+                )
             }
             AdminRequest::DrainNode { node_id } => self.start_drain(node_id, true),
             AdminRequest::CancelDrain { node_id } => self.start_drain(node_id, false),

@@ -121,17 +121,19 @@ impl Controller {
                     TableRecord { id, name, key_schema, root_group_id, created_unix_ms, is_deleting: false, settings };
                 self.create_table(context, table)
             }
-            CatalogRequest::CreateStream { definition, created_unix_ms, .. } => {
-                let result = self.create_stream(context, definition, created_unix_ms);
-                result.map_or_else(|refusal| refusal, CatalogResponse::Table)
+            CatalogRequest::ListStreams { table_name } => {
+                CatalogResponse::Streams(self.list_generations(table_name.as_deref()))
+            }
+            CatalogRequest::DeleteGenerations { feed_ids } => {
+                self.delete_generations(context, &feed_ids);
+                CatalogResponse::Done
             }
             CatalogRequest::SaveBackfill { feed_id, unfilled_ranges } => {
                 self.save_backfill(context, feed_id, unfilled_ranges);
                 CatalogResponse::Done
             }
-            CatalogRequest::EndStream { feed_id, .. } => self.end_stream(context, feed_id),
-            CatalogRequest::CompleteFeedBarriers { feed_version, sequence } => {
-                self.complete_feed_barriers(context, feed_version, sequence);
+            CatalogRequest::CompleteFeedBarriers { feed_version, start, end } => {
+                self.complete_feed_barriers(context, feed_version, start, end);
                 CatalogResponse::Done
             }
             CatalogRequest::Describe { name } => {
@@ -168,6 +170,7 @@ impl Controller {
             CatalogRequest::Delete { name, .. } => {
                 match self.find_table(&name).or_else(|| self.find_reserved_table(&name)) {
                     None => CatalogResponse::NotFound,
+                    Some(table) if table.get_kind() == TableKind::Feed => CatalogResponse::NotFound,
                     Some(table) if table.settings.is_deletion_protected => {
                         CatalogResponse::Invalid(format!("table {name} is protected against deletion"))
                     }
@@ -197,6 +200,7 @@ impl Controller {
         // A new table takes its id before its feeds do.
         self.state.put_table(table.clone());
         self.update_table_feeds(previous.as_deref(), &mut table);
+        self.update_table_streams(&mut table, previous.is_none(), context.clock.get_wall_time().as_millis() as u64);
         let table = self.state.put_table(table);
         self.state.write_version(context);
         table
@@ -216,7 +220,14 @@ impl Controller {
         Err(CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables")))
     }
 
-    pub(super) fn check_catalog_growth(&self, growth_bytes: usize) -> Result<(), CatalogResponse> {
+    /// Checks the limits for `other_count` new tables, and for the feeds that the settings of `table` ask for.
+    fn check_new_tables(&self, table: &TableRecord, other_count: usize) -> Result<(), CatalogResponse> {
+        let index_count = table.settings.indexes.iter().filter(|index| index.feed_id == IndexRecord::NO_FEED).count();
+        self.check_generation_count(table)?;
+        self.check_table_count(other_count + index_count + usize::from(table.settings.stream.needs_feed()))
+    }
+
+    fn check_catalog_growth(&self, growth_bytes: usize) -> Result<(), CatalogResponse> {
         let map = self.state.get_map();
         let feed_bytes: usize = map.feeds.iterate_feeds().map(get_encoded_bytes).sum();
         match get_encoded_bytes(&map.tables) + feed_bytes + growth_bytes {
@@ -230,13 +241,17 @@ impl Controller {
     fn create_table(&mut self, context: &mut LeaderContext<'_>, mut table: TableRecord) -> CatalogResponse {
         // A restored table has the feed ids of its original.
         table.settings.indexes.iter_mut().for_each(|index| index.feed_id = IndexRecord::NO_FEED);
+        // The items that a job loads are no changes, so its table starts without a stream, as in DynamoDB.
+        let is_loaded = table.is_unpublished();
+        table.settings.stream.view_type.take_if(|_| is_loaded);
+        table.settings.stream.latest_unix_ms = None;
         if let Err(message) = table.validate_indexes() {
             return CatalogResponse::Invalid(message);
         }
         if self.find_table(&table.name).is_some() || self.find_reserved_table(&table.name).is_some() {
             return CatalogResponse::InUse;
         }
-        match self.check_table_count(1 + table.settings.indexes.len()) {
+        match self.check_new_tables(&table, 1) {
             Err(refusal) if !table.get_kind().is_backup_state() => refusal,
             _ => self.write_table_if_it_fits(context, table),
         }
@@ -279,9 +294,7 @@ impl Controller {
         if let Err(message) = result.and_then(|()| table.validate_indexes()) {
             return CatalogResponse::Invalid(message);
         }
-        let new_feed_count =
-            table.settings.indexes.iter().filter(|index| index.feed_id == IndexRecord::NO_FEED).count();
-        if let Err(refusal) = self.check_table_count(new_feed_count) {
+        if let Err(refusal) = self.check_new_tables(&table, 0) {
             return refusal;
         }
         match table.settings.tags.len() {

@@ -12,6 +12,7 @@ mod refused_writes;
 mod registration;
 mod repair_timeouts;
 mod state;
+mod streams;
 mod table_changes;
 mod warm_tables;
 
@@ -51,6 +52,7 @@ pub struct Controller {
     watches: VecDeque<(MonotonicTime, RequestId, Watch)>,
     deletions: Vec<catalog::PendingDeletion>,
     record_expiry: call_records::RecordExpiry,
+    shard_loads: streams::ShardLoadMonitor,
     /// When this leader first saw or last renewed each of the map's deleted tables, oldest first.
     deletion_times: VecDeque<(MonotonicTime, TableId)>,
     /// When time to live was last disabled, or this leader started.
@@ -83,6 +85,7 @@ impl Controller {
             watches: VecDeque::new(),
             deletions: Vec::new(),
             record_expiry: call_records::RecordExpiry::default(),
+            shard_loads: streams::ShardLoadMonitor::default(),
             expiry_disabled_at: context.now,
             is_fully_replicated: false,
             is_available: false,
@@ -105,6 +108,7 @@ impl Controller {
         self.create_ledger_if_due();
         self.finish_deletions(now);
         self.finish_spreading();
+        self.reshard_streams(context);
         self.expire_deleted_names(now);
         self.delete_obsolete_stops();
         if self.record_expiry.expire_records(context.store, now) {

@@ -115,6 +115,27 @@ pub enum AdminCommand {
         /// Name of the index
         index: String,
     },
+    /// Change the retention and the shards of a table's streams; prints all three settings
+    #[command(after_help = "Example:\n  coppice admin set-stream inventory --retention 6h --shards 64")]
+    SetStream {
+        /// Name of the table
+        table: String,
+        /// How long a record is kept, up to 35 days; a new table has 24h
+        #[arg(long, env = "COPPICE_STREAM_RETENTION", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        retention: Option<std::time::Duration>,
+        /// Least number of shards, a power of two up to 1024; shards never merge
+        #[arg(long, env = "COPPICE_SHARDS", value_name = "N")]
+        shards: Option<u16>,
+        /// Keep all items of a partition key in one shard; it can change only while no stream is enabled
+        #[arg(long, env = "COPPICE_SHARD_BY_PARTITION_KEY", value_name = "BOOL")]
+        shard_by_partition_key: Option<bool>,
+    },
+    /// Delete the records of a table's disabled streams before they expire; the table may have been deleted
+    #[command(after_help = "Example:\n  coppice admin delete-streams inventory")]
+    DeleteStreams {
+        /// Name of the table
+        table: String,
+    },
 }
 
 pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Result<()> {
@@ -149,6 +170,15 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         }
         AdminCommand::CheckIndex { table, index } => return super::check_index::check_index(options, table, index),
         AdminCommand::RebuildIndex { table, index } => AdminRequest::RebuildIndex { table, index },
+        AdminCommand::SetStream { table, retention, shards, shard_by_partition_key } => {
+            let options = coppicedb_protocol::StreamOptions {
+                retention_seconds: retention.map(|retention| retention.as_secs()),
+                min_shard_count: shards,
+                is_sharded_by_hash_key: shard_by_partition_key,
+            };
+            AdminRequest::SetStream { table, options }
+        }
+        AdminCommand::DeleteStreams { table } => AdminRequest::DeleteStreams { table_name: table },
         AdminCommand::CheckReplicas => {
             let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
             ensure!(check.is_consistent, "not every group was found consistent");

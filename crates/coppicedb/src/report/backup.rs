@@ -18,7 +18,7 @@ pub fn format_status_with_backup(status: &StatusWithBackup) -> String {
 }
 
 /// `humantime` would print 35 days as a month and a fraction of days.
-fn format_retention(seconds: u64) -> String {
+pub(super) fn format_retention(seconds: u64) -> String {
     let mut units = [(86_400, "day"), (3_600, "hour"), (60, "minute")].into_iter();
     let (unit_seconds, unit) = units.find(|unit| seconds.is_multiple_of(unit.0)).unwrap_or((1, "second"));
     super::format_count(seconds / unit_seconds, unit, &format!("{unit}s"))

@@ -65,5 +65,10 @@ pub fn format_group_recovery(recovery: &GroupRecovery) -> String {
     for table in &recovery.reindexed_tables {
         text += &format!("The indexes of table {table} are being rebuilt, and cannot be read until then.\n");
     }
+    for table in &recovery.replaced_stream_tables {
+        text += &format!(
+            "Table {table} has a new stream. Its earlier streams can lack records, and can have changes that the table has lost.\n"
+        );
+    }
     text + NEXT_STEPS
 }

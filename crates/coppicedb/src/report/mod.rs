@@ -2,6 +2,7 @@
 
 mod backup;
 mod group_recovery;
+mod streams;
 mod tree;
 
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
@@ -162,6 +163,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += &format_table(header, rows);
     text += "\n";
     text += &format_indexes(&status.indexes);
+    text += &streams::format_streams(status);
     text += &format_unhealthy_groups(status);
     text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
     let unsynchronized_ids: Vec<_> =

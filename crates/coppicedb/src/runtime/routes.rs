@@ -21,6 +21,7 @@ pub const INIT_TOKEN_REQUIRED_STATUS: u16 = 428;
 const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
 const STOPPING_MESSAGE: &str = "the node is stopping";
 
+#[allow(clippy::large_enum_variant, reason = "requests are rare, and never stored")]
 enum OperatorRequest {
     Admin(AdminRequest),
     Backup(BackupRequest),

@@ -58,7 +58,8 @@ impl Client {
     /// Sends one try. Returns the status and the body, or `None` if the connection failed.
     pub fn send_try(&self, operation: &str, body: &Value, call_id: u128, try_number: u32) -> Option<(u16, Value)> {
         let url = &self.urls[self.url_index];
-        let target = format!("DynamoDB_20120810.{operation}");
+        let known_operation = coppicedb_api::Operation::ALL.iter().find(|known| known.get_name() == operation);
+        let target = format!("{}{operation}", known_operation.expect("the operation exists").get_target_prefix());
         let body = body.to_string();
         let mut request = self
             .agent

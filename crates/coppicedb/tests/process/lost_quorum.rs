@@ -73,6 +73,7 @@ fn test_lost_groups_are_recovered_from_a_lagging_node_and_the_backup_follows() {
     definition["GlobalSecondaryIndexes"] =
         json!([{"IndexName": "ids", "KeySchema": key_schema, "Projection": {"ProjectionType": "ALL"}}]);
     cluster.create_client().call_operation("CreateTable", &definition).unwrap();
+    let first_arn = cluster.create_client().enable_stream("items");
     cluster.sandbox.expect_success(&format!("backup start --destination {archive_url} {endpoint}"));
     put_items(&cluster, 0..10);
     wait_until_archived(&cluster, 0);
@@ -95,9 +96,12 @@ fn test_lost_groups_are_recovered_from_a_lagging_node_and_the_backup_follows() {
     let report = cluster.sandbox.expect_success(&format!("admin recover-group --accept-data-loss {endpoint}"));
     assert!(report.contains("table items, from 0.000000 to 1.000000") && report.contains("controller"), "{report}");
     assert!(report.contains("The indexes of table items are being rebuilt"), "{report}");
+    assert!(report.contains("Table items has a new stream"), "{report}");
     assert_eq!(scan_ids(&cluster, "items"), (0..10).collect());
 
     (1..3).for_each(|index| cluster.spawn_node(index));
+    let mut client = cluster.create_client();
+    let second_arn = client.wait_for_stream("items");
     put_items(&cluster, 20..30);
     cluster.assert_replicas_equal();
     let check_index = format!("admin check-index items ids {endpoint}");
@@ -105,4 +109,7 @@ fn test_lost_groups_are_recovered_from_a_lagging_node_and_the_backup_follows() {
     wait_until_archived(&cluster, 0);
     cluster.sandbox.expect_success(&format!("restore --source {archive_url} --table-suffix _restored {endpoint}"));
     assert_eq!(scan_ids(&cluster, "items_restored"), (0..10).chain(20..30).collect());
+    client.assert_no_stream("items_restored");
+    client.call_operation("DeleteTable", &json!({"TableName": "items"})).unwrap();
+    assert_eq!([first_arn, second_arn].map(|arn| client.read_stream_ids(&arn)), [0..10, 20..30].map(Vec::from_iter));
 }

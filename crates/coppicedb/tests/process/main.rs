@@ -32,5 +32,6 @@ mod slow_node;
 mod slow_requests;
 mod sole_voter;
 mod stored_data;
+mod streams;
 mod switches;
 mod wall_clock;

@@ -20,6 +20,7 @@ fn remove_two_nodes() -> (Cluster, Bank) {
     let specification = json!({"Enabled": true, "AttributeName": "expires"});
     let input = json!({"TableName": TABLE_NAME, "TimeToLiveSpecification": specification});
     cluster.create_client().call_operation("UpdateTimeToLive", &input).unwrap();
+    cluster.create_client().enable_stream(TABLE_NAME);
     wait_until("every transaction is applied", || {
         crate::client::send_post(&cluster.nodes[0].api_url, "/admin/activity", &json!({})).unwrap()["intent_count"] == 0
     });
@@ -51,6 +52,7 @@ fn test_last_replicas_serve_nothing_and_are_salvaged_into_a_new_cluster() {
     bank.assert_balances(new_cluster.create_client());
     let response = new_cluster.create_client().call_operation("DescribeTimeToLive", &json!({"TableName": TABLE_NAME}));
     assert_eq!(response.unwrap()["TimeToLiveDescription"]["AttributeName"], "expires");
+    new_cluster.create_client().assert_no_stream(TABLE_NAME);
     cluster.sandbox.expect_failure(&command, "a cluster without it");
 }
 

@@ -44,6 +44,8 @@ pub(crate) struct Feeds {
     mark_times: BTreeMap<u8, MonotonicTime>,
     /// When a request last waited for a watermark.
     awaited_at: Option<MonotonicTime>,
+    /// The generations of streams in the map of the latest maintenance.
+    stream_ids: Vec<TableId>,
 }
 
 impl Feeds {
@@ -57,6 +59,7 @@ impl Feeds {
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
             awaited_at: None,
+            stream_ids: Vec::new(),
         }
     }
 
@@ -71,6 +74,10 @@ impl Feeds {
             self.feed_version = feed_version;
             RecordKind::FeedVersion.put_record(store, &[], &feed_version);
         }
+    }
+
+    pub(crate) fn get_stream_ids(&self) -> &[TableId] {
+        &self.stream_ids
     }
 
     pub(crate) fn find_queue(&mut self, feed_id: TableId) -> Option<&mut FeedQueue> {
@@ -201,9 +208,11 @@ impl Feeds {
         }
     }
 
-    /// Frees the queues of feeds in deletion, and the floors of those whose deletion is complete.
+    /// Follows the map: frees the queues of feeds in deletion, and the floors of those whose deletion is complete.
     pub(crate) fn drop_deleted_feeds(&mut self, context: &mut LeaderContext<'_>) {
         let map = context.map;
+        self.stream_ids =
+            map.feeds.iterate_feeds().filter(|feed| feed.get_stream().is_some()).map(|feed| feed.id).collect();
         if map.is_unconfirmed {
             return;
         }

@@ -12,6 +12,16 @@ use coppicedb_protocol::{
 /// Backfills, loads and time to live can fill this fraction of a feed's queue. The rest is for clients' writes.
 const BULK_SHARE_DIVISOR: u64 = 4;
 
+/// What has changed an item.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ChangeCause {
+    /// A plain write or a load.
+    Write,
+    Transaction(AttemptId),
+    /// Time to live.
+    Expiry,
+}
+
 /// An action that has just been applied to an item.
 pub(crate) struct AppliedChange<'a> {
     pub(crate) key: &'a Key,
@@ -21,7 +31,7 @@ pub(crate) struct AppliedChange<'a> {
     pub(crate) change: &'a Change,
     /// The commit timestamp. A loaded item has none.
     pub(crate) timestamp: Option<Timestamp>,
-    pub(crate) attempt: Option<AttemptId>,
+    pub(crate) cause: ChangeCause,
 }
 
 impl Group {
@@ -41,7 +51,7 @@ impl Group {
 
     /// The only capture of an item's change. The backup and all feeds get it with one sequence.
     pub(crate) fn log_change(&mut self, context: &mut LeaderContext<'_>, applied: AppliedChange<'_>) {
-        let AppliedChange { key, kind, old_item, change, timestamp, attempt } = applied;
+        let AppliedChange { key, kind, old_item, change, timestamp, cause } = applied;
         let map = context.map;
         let find_table = || map.tables.get(&TableId::from_key(key));
         let is_archived =
@@ -63,7 +73,7 @@ impl Group {
             self.change_log.append_change(context.store, sequence, timestamp, key, kind, result);
         }
         if let Some(table) = captured_table {
-            let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), attempt);
+            let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), cause);
             for feed in iterate_feeds().filter(|feed| feed.get_end_sequence().is_none()) {
                 let writes = feed.derive_writes(&table.key_schema, origin, key, old_item, result);
                 self.feeds.enqueue_writes(context.store, feed.id, sequence, &writes);
@@ -76,10 +86,18 @@ impl Group {
         context: &LeaderContext<'_>,
         sequence: Timestamp,
         timestamp: Timestamp,
-        attempt: Option<AttemptId>,
+        cause: ChangeCause,
     ) -> ChangeOrigin {
         let unix_ms = context.clock.get_wall_time().as_millis() as u64;
-        ChangeOrigin { group_id: self.id, sequence, timestamp, attempt, unix_ms }
+        let attempt = if let ChangeCause::Transaction(attempt) = cause { Some(attempt) } else { None };
+        ChangeOrigin {
+            group_id: self.id,
+            sequence,
+            timestamp,
+            attempt,
+            unix_ms,
+            is_expiry: cause == ChangeCause::Expiry,
+        }
     }
 
     /// Refuses a write or a prepare of `key` while a feed of its table is too far behind.

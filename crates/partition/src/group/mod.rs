@@ -5,7 +5,7 @@ mod feed_values;
 mod items;
 mod ownership;
 
-pub(crate) use capture::AppliedChange;
+pub(crate) use capture::{AppliedChange, ChangeCause};
 pub(crate) use items::{build_scan, read_item};
 pub(crate) use ownership::Purpose;
 

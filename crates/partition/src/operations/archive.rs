@@ -3,7 +3,7 @@
 use super::pause::WritePause;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
-use crate::group::{AppliedChange, Group, build_scan};
+use crate::group::{AppliedChange, ChangeCause, Group, build_scan};
 use crate::intents::IntentState;
 use crate::layout::{CHANGE_LOG, ITEMS, LEDGER_RECORDS};
 use crate::migration::MigrationSource;
@@ -203,8 +203,14 @@ impl<'a> Archiver<'a> {
                     let change = Change::Put(item.clone());
                     self.group.apply_change(context, key, None, &change);
                     let kind = &WriteKind::Put(item.clone());
-                    let applied =
-                        AppliedChange { key, kind, old_item: None, change: &change, timestamp: None, attempt: None };
+                    let applied = AppliedChange {
+                        key,
+                        kind,
+                        old_item: None,
+                        change: &change,
+                        timestamp: None,
+                        cause: ChangeCause::Write,
+                    };
                     self.group.log_change(context, applied);
                 }
                 Some(current) if current == *item => {}

@@ -8,7 +8,7 @@ use super::archive::RETRY_LATER;
 use super::feed_waits::FeedWait;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
 use crate::feed::build_queue_range;
-use crate::group::{Group, build_scan};
+use crate::group::{ChangeCause, Group, build_scan};
 use crate::layout::{FEED_QUEUES, ITEMS};
 use crate::shape::Access;
 use coppicedb_model::{Key, KeyRange, TableId};
@@ -44,7 +44,10 @@ impl<'a> FeedExecutor<'a> {
                 };
                 (FEED_QUEUES, build_queue_range(feed_id, after.max(head), through))
             }
-            FeedRequest::Backfill { range, .. } | FeedRequest::FindHighestVersion { range } => (ITEMS, range.clone()),
+            FeedRequest::Backfill { range, .. }
+            | FeedRequest::FindHighestVersion { range }
+            | FeedRequest::Trim { range } => (ITEMS, range.clone()),
+            FeedRequest::Store { key, .. } => return store.prefetch_values(ITEMS, &mut [key].into_iter(), request_id),
             _ => return false,
         };
         !range.is_empty()
@@ -92,6 +95,15 @@ impl<'a> FeedExecutor<'a> {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
                 wait.await_delivery(context, self.group, *feed_id, range)?
             }
+            FeedRequest::Store { key, value } => {
+                self.check_stream_write(context, key)?;
+                self.group.store_feed_value(context, key, value);
+                FeedResponse::Done
+            }
+            FeedRequest::Trim { range } => {
+                self.check_stream_write(context, &range.start)?;
+                FeedResponse::Trimmed { next_key: self.group.trim_stream(context, range)? }
+            }
             FeedRequest::FindHighestVersion { range } => {
                 let (next_key, items) = self.group.read_stored_page(context, range)?;
                 let floor = self.group.feeds.open_tombstones(TableId::from_key(&range.start)).get_floor();
@@ -100,6 +112,15 @@ impl<'a> FeedExecutor<'a> {
             }
         };
         Ok((GroupResponse::Feed(Box::new(response)), get_durable_barrier(context)))
+    }
+
+    /// Checks that the retention of a stream can write the owned `key` now.
+    fn check_stream_write(&mut self, context: &mut LeaderContext<'_>, key: &Key) -> Result<(), BlockReason> {
+        self.group.check_ownership(context, [key], Purpose::Access)?;
+        if context.map.feeds.get_feed(TableId::from_key(key)).and_then(|feed| feed.get_stream()).is_none() {
+            return Err(BlockReason::Refusal(GroupError::NotReady));
+        }
+        if context.is_storage_saturated { Err(RETRY_LATER) } else { Ok(()) }
     }
 
     /// Removes the applied ones from `values`, so that a later try continues with the rest.
@@ -148,7 +169,7 @@ impl<'a> FeedExecutor<'a> {
         }
         let (next_key, items) = self.group.read_stored_page(context, range)?;
         let sequence = self.group.state.issue_timestamp(context);
-        let origin = self.group.build_origin(context, sequence, sequence, None);
+        let origin = self.group.build_origin(context, sequence, sequence, ChangeCause::Write);
         let schema = &map.tables[&table_id].key_schema;
         let writes = items.iter().flat_map(|(key, item)| feed.derive_writes(schema, origin, key, None, Some(item)));
         self.group.feeds.enqueue_writes(context.store, feed_id, sequence, &writes.collect());

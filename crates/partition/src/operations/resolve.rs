@@ -6,7 +6,7 @@
 
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::{AppliedChange, Group};
+use crate::group::{AppliedChange, ChangeCause, Group};
 use crate::intents::{Intent, IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::tree::Usage;
@@ -86,11 +86,9 @@ impl<'a> Resolver<'a> {
         let is_captured = context.map.feeds.is_captured_key(key);
         let current = if is_put && is_captured { read_item(context.store, key) } else { current };
         let log_change = |group: &mut Group, context: &mut LeaderContext<'_>, kind: &WriteKind, change: &Change| {
-            let (timestamp, attempt) = (Some(timestamp), Some(attempt));
-            group.log_change(
-                context,
-                AppliedChange { key, kind, old_item: current.as_ref(), change, timestamp, attempt },
-            );
+            let (timestamp, cause) = (Some(timestamp), ChangeCause::Transaction(attempt));
+            group
+                .log_change(context, AppliedChange { key, kind, old_item: current.as_ref(), change, timestamp, cause });
         };
         let move_item = |store: &mut dyn GroupStore| staged_item.move_to_key(store, key);
         match state {

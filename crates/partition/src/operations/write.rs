@@ -3,7 +3,7 @@
 use super::evaluation::PeakItemSize;
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::{AppliedChange, Group};
+use crate::group::{AppliedChange, ChangeCause, Group};
 use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use crate::shape::Access;
@@ -45,9 +45,8 @@ impl<'a> Writer<'a> {
         let timestamp = self.group.state.issue_timestamp(context);
         self.group.changes.record_change(key, timestamp);
         self.group.apply_change(context, key, Some(item), &Change::Delete);
-        let (kind, change) = (&WriteKind::Delete, &Change::Delete);
-        let applied =
-            AppliedChange { key, kind, old_item: Some(item), change, timestamp: Some(timestamp), attempt: None };
+        let (kind, change, cause) = (&WriteKind::Delete, &Change::Delete, ChangeCause::Expiry);
+        let applied = AppliedChange { key, kind, old_item: Some(item), change, timestamp: Some(timestamp), cause };
         self.group.log_change(context, applied);
         context.counters.expired_item_count += 1;
         Ok(())
@@ -96,9 +95,8 @@ impl<'a> Writer<'a> {
             let timestamp = self.group.state.issue_timestamp(context);
             self.group.changes.record_change(key, timestamp);
             self.group.apply_change(context, key, current.as_ref(), &change);
-            let (kind, old_item) = (&write.action.kind, current.as_ref());
-            let applied =
-                AppliedChange { key, kind, old_item, change: &change, timestamp: Some(timestamp), attempt: None };
+            let (kind, old_item, cause) = (&write.action.kind, current.as_ref(), ChangeCause::Write);
+            let applied = AppliedChange { key, kind, old_item, change: &change, timestamp: Some(timestamp), cause };
             self.group.log_change(context, applied);
             let new_item = match change {
                 Change::Put(item) => Some(item),

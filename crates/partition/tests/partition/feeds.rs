@@ -15,8 +15,18 @@ fn add_feed(cluster: &mut Cluster, schema: FeedSchema, end: Option<FeedBarrier>)
     map.tables.insert(FEED, Arc::new(table));
     let definition = FeedDefinition { table_id: TABLE, name: "by_gold".into(), schema, parent_id: None };
     let start = FeedBarrier { feed_version: FEED_VERSION, sequence: Some(Timestamp(1)) };
-    map.feeds
-        .set_feed(FEED, Some(Arc::new(FeedRecord { id: FEED, definition, start, end, unfilled_ranges: Vec::new() })));
+    map.feeds.set_feed(
+        FEED,
+        Some(Arc::new(FeedRecord {
+            id: FEED,
+            definition,
+            start,
+            end,
+            unfilled_ranges: Vec::new(),
+            retention_seconds: 1,
+            source_group_id: ROOT,
+        })),
+    );
     (map.version, map.feeds.version, map.next_table_id) = (FEED_VERSION, FEED_VERSION, TableId(FEED.0 + 1));
 }
 
@@ -29,8 +39,16 @@ pub fn add_index(mut cluster: Cluster) -> Cluster {
 
 fn add_stream(end: Option<FeedBarrier>) -> Cluster {
     let mut cluster = Cluster::new();
-    let schema =
-        StreamSchema { shard_count: 1, is_sharded_by_hash_key: false, has_old_image: true, has_new_image: true };
+    let schema = StreamSchema {
+        table_name: "items".into(),
+        key_schema: cluster.map.tables[&TABLE].key_schema.clone(),
+        created_unix_ms: 1,
+        generation_unix_ms: 1,
+        parent_unix_ms: None,
+        view_type: StreamViewType::NewAndOldImages,
+        shard_count: 1,
+        is_sharded_by_hash_key: false,
+    };
     add_feed(&mut cluster, FeedSchema::Stream(schema), end);
     cluster
 }

@@ -1,24 +1,9 @@
 //! The definitions of feeds in the cluster map.
 
-use crate::Timestamp;
+use crate::{GroupId, StreamSchema, Timestamp};
 use coppicedb_model::{IndexSchema, Item, KeyPosition, KeyRange, TableId, ValidationError};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
-
-const MAX_STREAM_SHARD_COUNT: u16 = 1_024;
-
-/// The definition of one generation of a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamSchema {
-    /// A power of two.
-    pub shard_count: u16,
-    /// Only the hash key selects the shard, so that the records of all its items are in one order.
-    pub is_sharded_by_hash_key: bool,
-    /// A record has the item before the change.
-    pub has_old_image: bool,
-    /// A record has the item after the change.
-    pub has_new_image: bool,
-}
 
 /// What a feed derives from the changes of its table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,23 +14,12 @@ pub enum FeedSchema {
     Stream(StreamSchema),
 }
 
-impl StreamSchema {
-    /// Checks the limits. The error is a message for the client.
-    pub fn validate_limits(self) -> Result<(), String> {
-        let shard_count = self.shard_count;
-        if shard_count.is_power_of_two() && shard_count <= MAX_STREAM_SHARD_COUNT {
-            return Ok(());
-        }
-        Err(format!("shard_count={shard_count} is not a power of two up to {MAX_STREAM_SHARD_COUNT}"))
-    }
-}
-
 /// The properties of a feed that never change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedDefinition {
     /// The table whose changes the feed gets.
     pub table_id: TableId,
-    /// The name of the index or the label of the stream. Within a table, only the generations of a stream share one.
+    /// The name of the index. It is empty for a stream.
     pub name: String,
     /// What the feed holds.
     pub schema: FeedSchema,
@@ -83,9 +57,47 @@ pub struct FeedRecord {
     pub end: Option<FeedBarrier>,
     /// The keys of the source table whose entries a backfill has yet to queue. It is empty once the index is complete.
     pub unfilled_ranges: Vec<KeyRange>,
+    /// How long a stream keeps a record. It follows the table's settings for as long as the table exists.
+    pub retention_seconds: u64,
+    /// The root group of the source table, which every round gives the watermarks.
+    pub source_group_id: GroupId,
+}
+
+/// The stage of a stream's life cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+#[allow(missing_docs)]
+pub enum StreamState {
+    Enabling,
+    Enabled,
+    Disabling,
+    Disabled,
 }
 
 impl FeedRecord {
+    /// Returns the definition of a generation of a stream, or `None` for an index.
+    pub fn get_stream(&self) -> Option<&StreamSchema> {
+        match &self.definition.schema {
+            FeedSchema::Stream(stream) => Some(stream),
+            FeedSchema::Index(_) => None,
+        }
+    }
+
+    /// Returns the bytes that a generation receives in one retention period at the rate of `load`.
+    pub fn project_size(&self, load: &crate::StreamLoad) -> u64 {
+        if self.end.is_some() { 0 } else { (load.byte_rate * self.retention_seconds as f64) as u64 }
+    }
+
+    /// Returns the state of the stream whose latest generation this is.
+    pub fn get_stream_state(&self) -> StreamState {
+        match self.end {
+            Some(FeedBarrier { sequence: Some(_), .. }) => StreamState::Disabled,
+            Some(_) => StreamState::Disabling,
+            None if self.start.sequence.is_none() && self.definition.parent_id.is_none() => StreamState::Enabling,
+            None => StreamState::Enabled,
+        }
+    }
+
     /// Returns the sequence above which the feed needs no change, once that is known.
     pub fn get_end_sequence(&self) -> Option<Timestamp> {
         self.end?.sequence
@@ -137,6 +149,16 @@ impl FeedCatalog {
     /// Returns the feeds that get the changes of `table_id`, in the order of their ids.
     pub fn iterate_table_feeds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
         self.feeds_by_table.get(&table_id).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Returns the generations of the streams of `table_name` that are disabled or being disabled.
+    pub fn list_disabled_generations(&self, table_name: &str) -> Vec<TableId> {
+        let generations = self.iterate_feeds().filter_map(|feed| Some((feed, feed.get_stream()?)));
+        let generations: Vec<_> = generations.filter(|(_, stream)| stream.table_name == table_name).collect();
+        let enabled_unix_ms =
+            generations.iter().find(|(feed, _)| feed.end.is_none()).map(|(_, stream)| stream.created_unix_ms);
+        let disabled = generations.iter().filter(|(_, stream)| Some(stream.created_unix_ms) != enabled_unix_ms);
+        disabled.map(|(feed, _)| feed.id).collect()
     }
 
     /// Checks the index keys of `item`, the new value of `key`. An update of `updated_item` can keep an invalid key, which

@@ -3,7 +3,9 @@
 mod catalog;
 mod records;
 mod requests;
+mod stream;
 
 pub use catalog::*;
 pub use records::*;
 pub use requests::*;
+pub use stream::*;

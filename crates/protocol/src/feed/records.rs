@@ -1,8 +1,10 @@
 //! What a feed stores for a change of an item.
 
-use crate::{AttemptId, FeedRecord, FeedSchema, GroupId, StreamSchema, Timestamp, encode};
+use crate::{
+    AttemptId, FeedRecord, FeedSchema, GroupId, StreamEntry, StreamEvent, StreamRecord, StreamSeries, Timestamp, encode,
+};
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeySchema, TableId, Value, build_key, get_hash_prefix};
+use coppicedb_model::{Item, Key, KeySchema, Value};
 use serde::{Deserialize, Serialize};
 
 const VERSION_ATTRIBUTE: &str = "v";
@@ -13,7 +15,7 @@ const PAYLOAD_ATTRIBUTE: &str = "p";
 pub struct FeedValue {
     /// The sequence of the change.
     pub version: Timestamp,
-    /// The encoded [`Item`] of an index entry, or an encoded [`StreamRecord`]. A *tombstone* has none.
+    /// The encoded [`Item`] of an index entry, or an encoded [`StreamEntry`]. A *tombstone* has none.
     pub payload: Option<Bytes>,
 }
 
@@ -52,45 +54,8 @@ pub struct ChangeOrigin {
     pub attempt: Option<AttemptId>,
     /// The wall clock of the group's leader.
     pub unix_ms: u64,
-}
-
-/// The effect of a change on the existence of its item.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs)]
-pub enum StreamEvent {
-    Insert,
-    Modify,
-    Remove,
-}
-
-/// One change in a stream.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StreamRecord {
-    /// Where and when the change was made.
-    pub origin: ChangeOrigin,
-    /// Whether the item existed before and after the change.
-    pub event: StreamEvent,
-    /// The key attributes of the item.
-    pub keys: Item,
-    /// The item before the change, if it existed and the stream has old images.
-    pub old_image: Option<Item>,
-    /// The item after the change, if it exists and the stream has new images.
-    pub new_image: Option<Item>,
-}
-
-/// Returns the key of a stream's record. The keys of a shard are in the order of their sequences.
-pub fn build_stream_key(feed_id: TableId, shard_index: u16, sequence: Timestamp, group_id: GroupId) -> Key {
-    let sort_key = [&sequence.0.to_be_bytes()[..], &group_id.0.to_be_bytes()].concat();
-    build_key(feed_id, &shard_index.to_be_bytes(), &sort_key)
-}
-
-impl StreamSchema {
-    /// Returns the shard of the item `key`. With twice as many shards, shard N becomes shards 2N and 2N + 1.
-    pub fn compute_shard_index(self, key: &[u8]) -> u16 {
-        let key = if self.is_sharded_by_hash_key { get_hash_prefix(key) } else { key };
-        let hash = xxhash_rust::xxh3::xxh3_64(&key[size_of::<TableId>()..]);
-        ((u128::from(hash) * u128::from(self.shard_count)) >> u64::BITS) as u16
-    }
+    /// Time to live has deleted the item.
+    pub is_expiry: bool,
 }
 
 /// Keys of a feed with their new payloads. `None` removes the key.
@@ -129,11 +94,12 @@ impl FeedRecord {
                         _ => StreamEvent::Modify,
                     },
                     keys: table_schema.extract_key(item),
-                    old_image: old_item.filter(|_| stream.has_old_image).cloned(),
-                    new_image: new_item.filter(|_| stream.has_new_image).cloned(),
+                    old_image: old_item.filter(|_| stream.view_type.has_old_image()).cloned(),
+                    new_image: new_item.filter(|_| stream.view_type.has_new_image()).cloned(),
                 };
-                let key = build_stream_key(self.id, stream.compute_shard_index(key), origin.sequence, origin.group_id);
-                vec![(key, Some(encode(&record)))]
+                let key =
+                    StreamSeries::Shard(stream.compute_shard_index(key)).build_key(self.id, origin.get_position());
+                vec![(key, Some(encode(&StreamEntry::Record(record))))]
             }
         }
     }

@@ -81,15 +81,22 @@ pub enum FeedRequest {
     AwaitDelivery { feed_id: TableId, range: KeyRange },
     /// Passes the first keys of `range`, which belongs to a feed. Answered by `HighestVersion`.
     FindHighestVersion { range: KeyRange },
+    /// Stores an entry of a stream other than a record, unless `key` has the same or a higher version. The floor does
+    /// not apply. Answered by `Done`.
+    Store { key: Key, value: FeedValue },
+    /// Deletes the first keys of `range`, which belongs to a stream and ends below `delivered`. Answered by `Trimmed`.
+    Trim { range: KeyRange },
 }
 
 impl FeedRequest {
     /// Returns the key whose owner executes the request, unless it addresses a group.
     pub fn get_key(&self) -> Option<&Key> {
         match self {
-            Self::Backfill { range, .. } | Self::AwaitDelivery { range, .. } | Self::FindHighestVersion { range } => {
-                Some(&range.start)
-            }
+            Self::Backfill { range, .. }
+            | Self::AwaitDelivery { range, .. }
+            | Self::FindHighestVersion { range }
+            | Self::Trim { range } => Some(&range.start),
+            Self::Store { key, .. } => Some(key),
             _ => None,
         }
     }
@@ -121,4 +128,8 @@ pub enum FeedResponse {
     Mark(FeedMark),
     Outranked(bool),
     Watermarks(Watermarks),
+    /// The keys below `next_key` are deleted.
+    Trimmed {
+        next_key: Key,
+    },
 }

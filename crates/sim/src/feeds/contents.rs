@@ -44,14 +44,12 @@ pub(super) fn check_index(index: &IndexSchema, entries: &Items, items: &Items) -
     check_equality("an index", entries, &expected.collect())
 }
 
-/// Checks that the images of `records`, which are in the order of a consumer, form a chain for each item that ends with
-/// its value in `items`. `early_items` is a scan that began after the stream had started.
-pub(super) fn check_stream(
+/// Returns the successive values of each item. It checks that the images of `records`, which are in the order of a
+/// consumer, form such chains.
+pub(super) fn collect_image_chains(
     table_id: TableId,
     records: &[StreamRecord],
-    early_items: &Items,
-    items: &Items,
-) -> Result<()> {
+) -> Result<BTreeMap<Key, Vec<Option<&Item>>>> {
     let mut images: BTreeMap<Key, Vec<Option<&Item>>> = BTreeMap::new();
     for record in records {
         let (old_image, new_image) = (record.old_image.as_ref(), record.new_image.as_ref());
@@ -63,8 +61,19 @@ pub(super) fn check_stream(
         ensure!(is_event_correct && old_image != new_image, "a stream has the invalid record={record:?}");
         chain.push(new_image);
     }
+    Ok(images)
+}
+
+/// Checks that the chain of each item ends with its value in `items`. `early_items` is a scan that began after the stream
+/// had started.
+pub(super) fn check_stream(
+    table_id: TableId,
+    records: &[StreamRecord],
+    early_items: &Items,
+    items: &Items,
+) -> Result<()> {
     let mut replayed_items = early_items.clone();
-    for (key, mut chain) in images {
+    for (key, mut chain) in collect_image_chains(table_id, records)? {
         let early_item = replayed_items.remove(&key);
         ensure!(chain.contains(&early_item.as_ref()), "a stream lacks the change of item={early_item:?}");
         replayed_items.extend(chain.pop().flatten().map(|item| (key, item.clone())));

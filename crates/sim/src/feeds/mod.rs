@@ -1,28 +1,32 @@
 //! Creates, reshards and deletes feeds on the workloads' tables under faults, and checks their watermarks and contents.
 
 mod consistent_reads;
+mod consumer;
 mod contents;
 mod host;
 mod reader;
+mod wallets;
 
-use std::sync::Arc;
+use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_feed::{FeedConfig, FeedHost, IndexCheck};
+use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, IndexCheck};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType, TableId};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, SplitLimits, StreamRecord,
-    StreamSchema, TableChange, TableRecord, Timestamp, Watermarks, format_feed_table_name,
+    CatalogRequest, CatalogResponse, ClientRequest, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, StreamChange,
+    StreamOptions, StreamRecord, StreamViewType, TableChange, TableRecord, Timestamp, Watermarks,
 };
 use fastrand::Rng;
-use futures::future::{RemoteHandle, try_join, try_join_all};
+use futures::future::{RemoteHandle, try_join_all, try_join3};
 
 use self::consistent_reads::PairedItems;
-use self::contents::{Items, check_index, check_stream, collect_items};
+use self::consumer::Consumer;
+use self::contents::{Items, check_index, check_stream, collect_image_chains, collect_items};
 use self::host::SimulatedFeedHost;
-use self::reader::{FeedReader, decode_entry, decode_record};
+use self::reader::{FeedReader, decode_entry};
+use self::wallets::Wallets;
 use crate::operator::POLL_INTERVAL;
-use crate::profile::{choose_duration, choose_magnitude};
+use crate::profile::choose_duration;
 use crate::simulation::Simulation;
 
 /// The indexes and streams that exist at one time.
@@ -30,8 +34,14 @@ const SLOT_COUNT: usize = 3;
 
 /// An index, or a stream with all its generations.
 pub(crate) struct CheckedFeed {
+    /// It reads the latest generation of a stream.
     reader: FeedReader,
-    /// The records of the stream's ended generations, in the order of a consumer.
+    table_name: String,
+    stream: Option<CheckedStream>,
+}
+
+struct CheckedStream {
+    consumer: Consumer,
     consumed_records: Vec<StreamRecord>,
     /// The table just after the stream's start.
     early_items: Items,
@@ -41,6 +51,8 @@ pub(crate) struct FeedCheck {
     simulation: Simulation,
     host: SimulatedFeedHost,
     table_ids: Vec<TableId>,
+    /// A table has one stream at a time.
+    streamed_table_ids: RefCell<BTreeSet<TableId>>,
     _nodes: RemoteHandle<()>,
 }
 
@@ -75,11 +87,13 @@ impl FeedCheck {
             batch_interval: choose_duration(rng, 10.0..200.0),
             round_interval: choose_duration(rng, 20.0..300.0),
             fast_round_interval: choose_duration(rng, 5.0..100.0),
+            sample_interval: choose_duration(rng, 200.0..1e3),
         };
         Self {
             simulation: simulation.clone(),
             host: SimulatedFeedHost::create_client(simulation),
             table_ids: table_ids.to_vec(),
+            streamed_table_ids: RefCell::default(),
             _nodes: simulation.spawn_task(SimulatedFeedHost::run_nodes(simulation.clone(), config)),
         }
     }
@@ -87,7 +101,8 @@ impl FeedCheck {
     /// Returns the feeds that exist when the fault phase has ended.
     pub async fn run_traffic(&self) -> Result<Vec<CheckedFeed>> {
         let slots = try_join_all((0..SLOT_COUNT).map(|slot_index| self.run_slot(slot_index)));
-        Ok(try_join(slots, PairedItems::run_traffic(&self.simulation, &self.host)).await?.0)
+        let paired_items = PairedItems::run_traffic(&self.simulation, &self.host);
+        Ok(try_join3(slots, paired_items, Wallets::run_traffic(&self.simulation, &self.host)).await?.0)
     }
 
     async fn run_slot(&self, slot_index: usize) -> Result<CheckedFeed> {
@@ -100,25 +115,24 @@ impl FeedCheck {
                 if !self.simulation.is_fault_phase() {
                     return Ok(feed);
                 }
-                let is_stream = matches!(feed.reader.definition.schema, FeedSchema::Stream(_));
+                let is_stream = feed.stream.is_some();
                 match rng.u8(..60) {
-                    0 => break,
-                    1 if is_stream => break self.end_stream(&mut feed).await?,
-                    2..=5 if is_stream => self.reshard_stream(&mut feed).await?,
-                    6..=11 if !is_stream => self.check_index_page(&feed.reader).await?,
+                    0..=1 => break,
+                    2..=5 if is_stream => self.simulation.request_shards(&feed.table_name).await?,
+                    6..=11 if !is_stream => self.check_index_page(&feed.reader.feed).await?,
+                    12..40 if is_stream => self.consume_records(&mut feed).await?,
                     _ => drop(feed.reader.scan_feed(&self.host).await?),
                 }
             }
-            self.delete_feed(&feed.reader).await?;
+            self.delete_feed(feed).await?;
         }
     }
 
     /// Requires that the check of an operator finds no difference in the first page of the table or of the index.
-    async fn check_index_page(&self, reader: &FeedReader) -> Result<()> {
+    async fn check_index_page(&self, feed: &FeedRecord) -> Result<()> {
         let map = self.host.get_map();
-        let Some(table) = map.tables.get(&reader.definition.table_id) else { return Ok(()) };
-        let index =
-            table.settings.indexes.iter().find(|index| index.feed_id == reader.feed_id && !index.is_backfilling);
+        let Some(table) = map.tables.get(&feed.definition.table_id) else { return Ok(()) };
+        let index = table.settings.indexes.iter().find(|index| index.feed_id == feed.id && !index.is_backfilling);
         let Some(index) = index else { return Ok(()) };
         let table_id = if self.simulation.fork_rng().bool() { table.id } else { index.feed_id };
         if let Ok(page) = (IndexCheck { client: &self.host, table, index }).check_page(table_id.get_range().start).await
@@ -138,15 +152,13 @@ impl FeedCheck {
         }
     }
 
-    /// Waits until `get_sequence` finds the sequence of a barrier in the record of `feed_id`.
-    async fn wait_for_barrier(
-        &self,
-        feed_id: TableId,
-        get_sequence: fn(&Arc<FeedRecord>) -> Option<Timestamp>,
-    ) -> Timestamp {
+    /// Waits until some node's map has `feed_id`, and the feed is not being backfilled.
+    async fn wait_for_feed(&self, feed_id: TableId) -> Arc<FeedRecord> {
         loop {
-            if let Some(sequence) = self.host.get_map().feeds.get_feed(feed_id).and_then(get_sequence) {
-                return sequence;
+            if let Some(feed) =
+                self.host.get_map().feeds.get_feed(feed_id).filter(|feed| feed.unfilled_ranges.is_empty())
+            {
+                return feed.clone();
             }
             self.simulation.sleep_randomly(10.0..100.0).await;
         }
@@ -159,135 +171,87 @@ impl FeedCheck {
         Ok(())
     }
 
-    async fn create_stream(&self, definition: FeedDefinition) -> Result<FeedReader> {
-        let simulation = &self.simulation;
-        let request = CatalogRequest::CreateStream {
-            definition: definition.clone(),
-            created_unix_ms: 0,
-            call: simulation.create_call(),
-        };
-        let table = match simulation.execute_catalog_call(request).await? {
-            CatalogResponse::Table(table) => table,
-            response => bail!("the creation of a feed with definition={definition:?} got response={response:?}"),
-        };
-        // A stream only grows, so the size limit of the tables would give each record a leaf.
-        let size_bytes = choose_magnitude(&mut simulation.fork_rng(), 5e3..100e3) as u64;
-        let limits = SplitLimits { size_bytes, ..simulation.profile.settings.split_limits };
-        self.update_table(table.id, TableChange::SetSplitLimits(Some(limits))).await?;
-        Ok(FeedReader::new(table.id, definition))
-    }
-
-    async fn update_table(&self, table_id: TableId, change: TableChange) -> Result<Arc<TableRecord>> {
-        let name = loop {
-            match self.host.get_map().tables.get(&table_id) {
-                Some(table) => break table.name.clone(),
-                None => self.simulation.sleep_for(POLL_INTERVAL).await,
-            }
-        };
-        let request = CatalogRequest::Update { name, changes: vec![change], call: self.simulation.create_call() };
+    async fn update_table(&self, name: &str, change: TableChange) -> Result<Arc<TableRecord>> {
+        let request =
+            CatalogRequest::Update { name: name.into(), changes: vec![change], call: self.simulation.create_call() };
         match self.simulation.execute_catalog_call(request).await? {
             CatalogResponse::Table(table) => Ok(table),
             response => bail!("a change of an index got response={response:?}"),
         }
     }
 
-    /// Adds an index, and returns it once the catalog shows it as complete.
-    async fn create_index(&self, definition: FeedDefinition, schema: IndexSchema) -> Result<FeedReader> {
-        let change = TableChange::CreateIndex(IndexRecord::new(definition.name.clone(), schema, false));
-        let table = self.update_table(definition.table_id, change).await?;
-        let feed_id = table.settings.find_index(&definition.name).context("a new index is missing")?.feed_id;
-        while !self.host.get_map().feeds.get_feed(feed_id).is_some_and(|feed| feed.unfilled_ranges.is_empty()) {
-            self.simulation.sleep_randomly(10.0..100.0).await;
-        }
-        Ok(FeedReader::new(feed_id, definition))
-    }
-
-    /// Creates a random feed, and returns it once it is complete.
+    /// Creates a random feed, and returns it once it is complete. `name` is that of an index.
     async fn start_feed(&self, name: String) -> Result<CheckedFeed> {
         let mut rng = self.simulation.fork_rng();
         let table_id = self.table_ids[rng.usize(..self.table_ids.len())];
-        let schema = if rng.bool() {
-            FeedSchema::Index(generate_index(&mut rng, &self.scan_table(table_id).await?))
-        } else {
-            let (shard_count, is_sharded_by_hash_key) = (1 << rng.u8(..3), rng.bool());
-            FeedSchema::Stream(StreamSchema {
-                shard_count,
-                is_sharded_by_hash_key,
-                has_old_image: true,
-                has_new_image: true,
-            })
-        };
-        let definition = FeedDefinition { table_id, name, schema: schema.clone(), parent_id: None };
-        if let FeedSchema::Index(index) = schema {
-            let reader = self.create_index(definition, index).await?;
-            return Ok(CheckedFeed { reader, consumed_records: Vec::new(), early_items: Items::new() });
-        }
-        let mut reader = self.create_stream(definition).await?;
-        let sequence = self.wait_for_barrier(reader.feed_id, |feed| feed.start.sequence).await;
-        self.scan_until(&mut reader, |watermarks| watermarks.delivered >= sequence).await?;
-        Ok(CheckedFeed { reader, consumed_records: Vec::new(), early_items: self.scan_table(table_id).await? })
-    }
-
-    async fn delete_feed(&self, reader: &FeedReader) -> Result<()> {
-        let FeedDefinition { table_id, name, schema, .. } = &reader.definition;
-        if matches!(schema, FeedSchema::Index(_)) {
-            return self.update_table(*table_id, TableChange::DeleteIndex(name.clone())).await.map(drop);
-        }
-        let request = CatalogRequest::Delete {
-            name: format_feed_table_name(reader.feed_id),
-            call: self.simulation.create_call(),
-        };
-        let response = self.simulation.execute_catalog_call(request).await?;
-        ensure!(matches!(response, CatalogResponse::Table(_)), "the deletion of a feed got response={response:?}");
-        self.simulation.count_branch("feed deleted");
-        Ok(())
-    }
-
-    /// Appends the records that the current generation shows up to `through` to those of `feed`.
-    async fn consume_records(&self, feed: &mut CheckedFeed, through: Timestamp) -> Result<()> {
-        let start = self.wait_for_barrier(feed.reader.feed_id, |feed| feed.start.sequence).await;
-        for value in feed.reader.values.values().filter(|value| start < value.version && value.version <= through) {
-            feed.consumed_records.push(decode_record(value)?);
-        }
-        Ok(())
-    }
-
-    /// Reads a generation that has begun to end, up to its end.
-    async fn consume_generation(&self, feed: &mut CheckedFeed) -> Result<()> {
-        let end = loop {
-            feed.reader.scan_feed(&self.host).await?;
-            if let Some(end) =
-                self.host.get_map().feeds.get_feed(feed.reader.feed_id).and_then(|feed| feed.get_end_sequence())
-            {
-                break end;
+        let table_name = loop {
+            match self.host.get_map().tables.get(&table_id) {
+                Some(table) => break table.name.clone(),
+                None => self.simulation.sleep_for(POLL_INTERVAL).await,
             }
-            self.simulation.sleep_randomly(20.0..200.0).await;
         };
-        self.scan_until(&mut feed.reader, |watermarks| watermarks.delivered >= end).await?;
-        let delivered = feed.reader.watermarks.delivered;
-        ensure!(delivered == end, "a stream's generation has delivered={delivered:?}, above end={end:?}");
-        self.consume_records(feed, end).await
-    }
-
-    async fn end_stream(&self, feed: &mut CheckedFeed) -> Result<()> {
-        let request = CatalogRequest::EndStream { feed_id: feed.reader.feed_id, call: self.simulation.create_call() };
-        let response = self.simulation.execute_catalog_call(request).await?;
-        ensure!(response == CatalogResponse::Done, "the end of a stream got response={response:?}");
-        self.simulation.count_branch("stream ended");
-        self.consume_generation(feed).await
-    }
-
-    async fn reshard_stream(&self, feed: &mut CheckedFeed) -> Result<()> {
-        let parent_id = feed.reader.feed_id;
-        let mut definition = FeedDefinition { parent_id: Some(parent_id), ..feed.reader.definition.clone() };
-        if let FeedSchema::Stream(stream) = &mut definition.schema {
-            stream.shard_count = (2 * stream.shard_count).min(16);
+        if rng.bool() || !self.streamed_table_ids.borrow_mut().insert(table_id) {
+            let schema = generate_index(&mut rng, &self.scan_table(table_id).await?);
+            let table = self
+                .update_table(&table_name, TableChange::CreateIndex(IndexRecord::new(name.clone(), schema, false)))
+                .await?;
+            let feed_id = table.settings.find_index(&name).context("a new index is missing")?.feed_id;
+            return Ok(CheckedFeed {
+                reader: FeedReader::new(self.wait_for_feed(feed_id).await),
+                table_name,
+                stream: None,
+            });
         }
-        let child = self.create_stream(definition).await?;
-        self.consume_generation(feed).await?;
-        let parent = std::mem::replace(&mut feed.reader, child);
-        self.simulation.count_branch("stream resharded");
-        self.delete_feed(&parent).await
+        let options = StreamOptions {
+            retention_seconds: None,
+            min_shard_count: Some(1),
+            is_sharded_by_hash_key: Some(rng.bool()),
+        };
+        self.simulation.change_stream(&table_name, StreamChange::SetOptions(options)).await?;
+        let table =
+            self.simulation.change_stream(&table_name, StreamChange::Enable(StreamViewType::NewAndOldImages)).await?;
+        let consumer = Consumer::open(&self.simulation, &self.host, &table).await;
+        let reader = FeedReader::new(consumer.iterate_generations().next().context("a stream has no feed")?.clone());
+        let stream =
+            CheckedStream { consumer, consumed_records: Vec::new(), early_items: self.scan_table(table_id).await? };
+        Ok(CheckedFeed { reader, table_name, stream: Some(stream) })
+    }
+
+    /// A stream is disabled and read to its end first.
+    async fn delete_feed(&self, mut feed: CheckedFeed) -> Result<()> {
+        let FeedDefinition { table_id, name, .. } = feed.reader.feed.definition.clone();
+        if feed.stream.is_none() {
+            return self.update_table(&feed.table_name, TableChange::DeleteIndex(name)).await.map(drop);
+        }
+        self.simulation.change_stream(&feed.table_name, StreamChange::Disable).await?;
+        while feed.stream.as_ref().is_some_and(|stream| !stream.consumer.has_ended()) {
+            self.consume_records(&mut feed).await?;
+            self.simulation.sleep_randomly(20.0..200.0).await;
+        }
+        self.simulation.count_branch("stream ended");
+        let stream = feed.stream.context("the feed is no stream")?;
+        collect_image_chains(table_id, &stream.consumed_records)?;
+        let feed_ids = stream.consumer.iterate_generations().map(|feed| feed.id).collect();
+        let request = ClientRequest::Catalog(CatalogRequest::DeleteGenerations { feed_ids });
+        while self.host.execute_request(request.clone()).await.is_err() {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        self.simulation.count_branch("feed deleted");
+        self.streamed_table_ids.borrow_mut().remove(&table_id);
+        Ok(())
+    }
+
+    /// Reads a page of each open shard of a stream.
+    async fn consume_records(&self, feed: &mut CheckedFeed) -> Result<()> {
+        let Some(CheckedStream { consumer, consumed_records, .. }) = &mut feed.stream else { return Ok(()) };
+        consumed_records.extend(consumer.poll_shards().await?);
+        ensure!(!consumer.is_trimmed, "a stream was trimmed within its retention period");
+        if let Some(latest) =
+            consumer.iterate_generations().next_back().filter(|latest| latest.id != feed.reader.feed.id)
+        {
+            feed.reader = FeedReader::new(latest.clone());
+        }
+        Ok(())
     }
 
     async fn wait_until_drained(&self) {
@@ -302,8 +266,13 @@ impl FeedCheck {
     }
 
     async fn verify_feed(&self, mut feed: CheckedFeed, sequence: Timestamp) -> Result<()> {
-        self.scan_until(&mut feed.reader, |watermarks| watermarks.resolved >= sequence).await?;
-        let FeedDefinition { table_id, schema, .. } = feed.reader.definition.clone();
+        while feed.stream.as_ref().is_some_and(|stream| stream.consumer.get_resolved() < sequence) {
+            self.consume_records(&mut feed).await?;
+            self.simulation.sleep_randomly(1.0..50.0).await;
+        }
+        let is_stream = feed.stream.is_some();
+        self.scan_until(&mut feed.reader, |watermarks| is_stream || watermarks.resolved >= sequence).await?;
+        let FeedDefinition { table_id, schema, .. } = feed.reader.feed.definition.clone();
         let items = self.scan_table(table_id).await?;
         let result = if let FeedSchema::Index(index) = &schema {
             self.simulation.count_branch("index verified");
@@ -311,24 +280,23 @@ impl FeedCheck {
             collect_items(table_id, entries).and_then(|entries| check_index(index, &entries, &items))
         } else {
             self.simulation.count_branch("stream verified");
-            self.consume_records(&mut feed, Timestamp(u64::MAX)).await?;
-            check_stream(table_id, &feed.consumed_records, &feed.early_items, &items)
+            let stream = feed.stream.as_ref().context("the feed is no stream")?;
+            check_stream(table_id, &stream.consumed_records, &stream.early_items, &items)
         };
-        result.with_context(|| format!("feed_id={}", feed.reader.feed_id.0))?;
+        result.with_context(|| format!("feed_id={}", feed.reader.feed.id.0))?;
         // The later checks require bursts of writes to succeed, which a small queue would rightly refuse.
         if self.simulation.profile.has_small_queues {
-            self.delete_feed(&feed.reader).await?;
+            self.delete_feed(feed).await?;
         }
         Ok(())
     }
 
-    /// Checks the indexes of the restored tables, whose names have a suffix.
+    /// Checks the indexes of the restored tables, whose names have a suffix, and that they have no stream.
     pub async fn verify_restored_indexes(&self) -> Result<()> {
         for table in self.host.get_map().iterate_user_tables().filter(|table| table.name.contains('-')) {
+            ensure!(table.settings.stream.view_type.is_none(), "the restored table={} has a stream", table.name);
             for index in &table.settings.indexes {
-                let (name, schema) = (index.name.clone(), FeedSchema::Index(index.schema.clone()));
-                let definition = FeedDefinition { table_id: table.id, name, schema, parent_id: None };
-                let mut reader = FeedReader::new(index.feed_id, definition);
+                let mut reader = FeedReader::new(self.wait_for_feed(index.feed_id).await);
                 self.scan_until(&mut reader, |_| true).await?;
                 let entries =
                     collect_items(table.id, reader.values.values().map(decode_entry).collect::<Result<_>>()?)?;

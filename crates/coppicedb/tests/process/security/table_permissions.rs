@@ -39,6 +39,8 @@ fn build_input(operation: Operation, name: &str) -> Option<Value> {
     let build_batch = |requests: Value| json!({ "RequestItems": { "chat-rooms": requests, name: requests } });
     Some(match operation.get_name() {
         "ListTables" | "DescribeEndpoints" | "DescribeLimits" => return None,
+        // These need a stream, and have a test of their own.
+        "DescribeStream" | "GetShardIterator" | "GetRecords" => return None,
         "GetItem" | "UpdateItem" | "DeleteItem" => json!({ "TableName": arn, "Key": key }),
         "PutItem" => json!({ "TableName": name, "Item": key }),
         "TransactWriteItems" => build_actions("Put", "Item"),
@@ -58,6 +60,31 @@ fn build_input(operation: Operation, name: &str) -> Option<Value> {
         }
         _ => json!({ "TableName": name }),
     })
+}
+
+#[test]
+fn test_key_with_tables_can_use_only_their_streams() {
+    let (cluster, mut admin_client, mut chat_client) = start_cluster();
+    for (name, expected_error) in [("game", Some("AccessDeniedException".to_owned())), ("chat-rooms", None)] {
+        let arn = admin_client.enable_stream(name);
+        let description = admin_client.call_operation("DescribeStream", &json!({ "StreamArn": arn })).unwrap();
+        let shard_id = &description["StreamDescription"]["Shards"][0]["ShardId"];
+        let shard = json!({ "StreamArn": arn, "ShardId": shard_id, "ShardIteratorType": "TRIM_HORIZON" });
+        let iterator = admin_client.call_operation("GetShardIterator", &shard).unwrap();
+        for (operation, input) in
+            [("DescribeStream", json!({ "StreamArn": arn })), ("GetShardIterator", shard), ("GetRecords", iterator)]
+        {
+            assert_eq!(chat_client.call_operation(operation, &input).err(), expected_error, "operation={operation}");
+        }
+    }
+    let streams = chat_client.call_operation("ListStreams", &json!({})).unwrap()["Streams"].take();
+    assert!(
+        matches!(streams.as_array().map(Vec::as_slice), Some([stream]) if stream["TableName"] == "chat-rooms"),
+        "streams={streams}"
+    );
+    let options = format!("--endpoint {} --credentials-file chat", cluster.nodes[0].api_url);
+    cluster.sandbox.expect_failure(&format!("admin set-stream game --retention 1s {options}"), "may not use table");
+    cluster.sandbox.expect_failure(&format!("admin delete-streams game {options}"), "concerns the whole cluster");
 }
 
 #[test]

@@ -1,0 +1,213 @@
+//! GetShardIterator and GetRecords.
+
+use super::call::Call;
+use super::decoding::{decode_input, require_parameter, require_range};
+use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_member};
+use super::page::PageBounds;
+use super::stream_catalog::Generation;
+use super::stream_names::{ShardId, ShardIterator, StreamName, format_sequence_number, parse_sequence_number};
+use crate::Backend;
+use crate::error::{ApiError, ApiResult, ErrorKind};
+use coppicedb_feed::{ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
+use coppicedb_model::{Direction, Item};
+use coppicedb_protocol::{ChangeOrigin, StreamPosition, StreamRecord, StreamViewType};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::time::{Duration, SystemTime};
+
+const MAX_RECORD_COUNT: i64 = 1_000;
+/// A `Timestamp` can be this far ahead of the server's clock.
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
+/// About the members of a record without its keys and images.
+const RECORD_OVERHEAD_BYTES: usize = 400;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct GetShardIteratorInput {
+    stream_arn: String,
+    shard_id: String,
+    shard_iterator_type: IteratorType,
+    sequence_number: Option<String>,
+    timestamp: Option<f64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "SCREAMING_SNAKE_CASE")]
+enum IteratorType {
+    TrimHorizon,
+    Latest,
+    AtSequenceNumber,
+    AfterSequenceNumber,
+    AtTimestamp,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase", deny_unknown_fields)]
+struct GetRecordsInput {
+    shard_iterator: String,
+    limit: Option<i64>,
+}
+
+impl From<StreamError> for ApiError {
+    fn from(error: StreamError) -> Self {
+        match error {
+            StreamError::Trimmed => {
+                Self::new(ErrorKind::TrimmedDataAccess, "The data you are trying to access has been trimmed")
+            }
+            StreamError::Unavailable => {
+                Self::new(ErrorKind::Refused, "the stream cannot be read, because a replica group is unavailable")
+            }
+        }
+    }
+}
+
+impl GetShardIteratorInput {
+    fn check_parameters(&self) -> ApiResult {
+        let iterator_type = self.shard_iterator_type;
+        let needs_number = matches!(iterator_type, IteratorType::AtSequenceNumber | IteratorType::AfterSequenceNumber);
+        if self.sequence_number.is_some() != needs_number {
+            let message =
+                "SequenceNumber is required for AT_SEQUENCE_NUMBER and AFTER_SEQUENCE_NUMBER, and invalid otherwise";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        if self.timestamp.is_some() != (iterator_type == IteratorType::AtTimestamp) {
+            return Err(ApiError::from_invalid_input("Timestamp is required for AT_TIMESTAMP, and invalid otherwise"));
+        }
+        Ok(())
+    }
+
+    fn parse_position(&self, generation: &Generation) -> ApiResult<StreamPosition> {
+        let text = require_parameter("SequenceNumber", self.sequence_number.as_ref())?;
+        let position = parse_sequence_number(text)?;
+        match generation.get_positions() {
+            Some((first, last)) if (first..=last.unwrap_or(StreamPosition::MAX)).contains(&position) => Ok(position),
+            _ => Err(ApiError::from_invalid_input(format!(
+                "SequenceNumber={text} is outside the SequenceNumberRange of ShardId={}",
+                self.shard_id
+            ))),
+        }
+    }
+
+    fn parse_unix_ms(&self) -> ApiResult<u64> {
+        let seconds = require_parameter("Timestamp", self.timestamp)?;
+        if seconds > (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + MAX_CLOCK_LEAD).as_secs_f64() {
+            return Err(ApiError::from_invalid_input(format!("Timestamp={seconds} is in the future")));
+        }
+        Ok((seconds * 1e3) as u64)
+    }
+}
+
+/// Returns the generation of `shard_id` among those that its stream has now.
+fn select_generation(generations: Vec<Generation>, shard_id: ShardId) -> ApiResult<Generation> {
+    let oldest = generations[0].get_schema();
+    let has_expired = (oldest.created_unix_ms..oldest.generation_unix_ms).contains(&shard_id.generation_unix_ms);
+    generations.into_iter().find(|generation| generation.has_shard(shard_id)).ok_or_else(|| match has_expired {
+        true => StreamError::Trimmed.into(),
+        false => ApiError::new(
+            ErrorKind::ResourceNotFound,
+            format!("Requested resource not found: Shard {shard_id} does not exist"),
+        ),
+    })
+}
+
+fn measure_record(record: &StreamRecord) -> usize {
+    record.old_image.iter().chain(&record.new_image).chain([&record.keys]).map(Item::get_size_bytes).sum()
+}
+
+fn write_record(record: &StreamRecord, view_type: StreamViewType, region: &str, output: &mut Vec<u8>) {
+    let ChangeOrigin { timestamp, attempt, unix_ms, is_expiry, .. } = record.origin;
+    let sequence_number = format_sequence_number(record.origin.get_position());
+    let transaction_id =
+        attempt.map_or("0".into(), |attempt| format!("{:016x}{:016x}", attempt.time.0, attempt.node_id.0));
+    begin_element(output).push(b'{');
+    // SDKs drop the members that DynamoDB lacks, so the id carries the commit timestamp and the transaction.
+    write_member(output, "eventID", &format!("{:020}-{transaction_id}-{sequence_number}", timestamp.0));
+    write_member(output, "eventName", &record.event);
+    for (name, value) in [("eventVersion", "1.1"), ("eventSource", "aws:dynamodb"), ("awsRegion", region)] {
+        write_member(output, name, value);
+    }
+    if is_expiry {
+        write_member(output, "userIdentity", &json!({ "Type": "Service", "PrincipalId": "dynamodb.amazonaws.com" }));
+    }
+    begin_member(output, "dynamodb").push(b'{');
+    write_member(output, "ApproximateCreationDateTime", &(unix_ms / 1_000));
+    record.keys.write_json(begin_member(output, "Keys"));
+    for (name, image) in [("NewImage", &record.new_image), ("OldImage", &record.old_image)] {
+        image.iter().for_each(|image| image.write_json(begin_member(output, name)));
+    }
+    write_member(output, "SequenceNumber", &sequence_number);
+    write_member(output, "SizeBytes", &measure_record(record));
+    write_member(output, "StreamViewType", &view_type);
+    output.extend_from_slice(b"}}");
+}
+
+impl<B: Backend> Call<'_, B> {
+    pub async fn get_shard_iterator(&self) -> ApiResult<Value> {
+        let input: GetShardIteratorInput = decode_input(self.request.body)?;
+        let stream = StreamName::parse_arn("StreamArn", &input.stream_arn)?;
+        let shard_id = ShardId::parse_id("ShardId", &input.shard_id)?;
+        input.check_parameters()?;
+        let generation = select_generation(self.fetch_stream(&stream).await?, shard_id)?;
+        let start = match input.shard_iterator_type {
+            IteratorType::TrimHorizon => ShardStart::Oldest,
+            IteratorType::Latest => ShardStart::Latest,
+            IteratorType::AtSequenceNumber => {
+                ShardStart::After(StreamPosition(input.parse_position(&generation)?.0 - 1))
+            }
+            IteratorType::AfterSequenceNumber => ShardStart::After(input.parse_position(&generation)?),
+            IteratorType::AtTimestamp => ShardStart::Time(input.parse_unix_ms()?),
+        };
+        let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
+        let cursor = reader.open_cursor(start).await?;
+        Ok(json!({ "ShardIterator": ShardIterator { stream, shard_id, cursor }.to_string() }))
+    }
+
+    /// Asks the catalog only if the node's map lacks the shard, so that reading needs no controller.
+    async fn find_generation(&self, stream: &StreamName, shard_id: ShardId) -> ApiResult<Generation> {
+        self.require_table(&stream.table_name)?;
+        let map = self.server.backend.get_cluster_map();
+        let feeds = map.feeds.iterate_feeds();
+        let feeds = feeds.filter(|feed| feed.get_stream().is_some_and(|schema| schema.table_name == stream.table_name));
+        let is_match = |generation: &Generation| {
+            generation.has_shard(shard_id) && StreamName::from_schema(generation.get_schema()) == *stream
+        };
+        match feeds.cloned().map(Generation).find(is_match) {
+            Some(generation) => Ok(generation),
+            None => select_generation(self.fetch_stream(stream).await?, shard_id),
+        }
+    }
+
+    pub async fn get_records(&self, output: &mut Vec<u8>) -> ApiResult {
+        let input: GetRecordsInput = decode_input(self.request.body)?;
+        let limit = require_range("Limit", input.limit.unwrap_or(MAX_RECORD_COUNT), 1..=MAX_RECORD_COUNT)? as usize;
+        let iterator = ShardIterator::parse_iterator(&input.shard_iterator)?;
+        let generation = self.find_generation(&iterator.stream, iterator.shard_id).await?;
+        let query_range = async |range| {
+            let bounds = PageBounds { range, direction: Direction::Forward, limit, is_query: true };
+            self.read_admitted_page(&bounds).await.map_err(|error| match error.kind {
+                ErrorKind::TableDropped => StreamError::Trimmed.into(),
+                _ => error,
+            })
+        };
+        let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index };
+        let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, query_range).await?;
+        self.server
+            .admit_response(records.iter().map(|record| measure_record(record) + RECORD_OVERHEAD_BYTES).sum())
+            .await?;
+        let (output_start, region) = (output.len(), self.get_region());
+        begin_member(output, "Records").push(b'[');
+        for record in &records {
+            write_record(record, generation.get_schema().view_type, region, output);
+            if output.len() - output_start >= MAX_PAGE_JSON_BYTES {
+                next_cursor =
+                    Some(ShardCursor { position: record.origin.get_position(), min_unix_ms: 0, ..iterator.cursor });
+                break;
+            }
+        }
+        output.push(b']');
+        if let Some(cursor) = next_cursor {
+            write_member(output, "NextShardIterator", &ShardIterator { cursor, ..iterator }.to_string());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,186 @@
+//! The streams in the catalog, which follow their tables' settings, and their resharding.
+//!
+//! Invariants: a table has at most one generation without an end, and has it exactly while its stream is enabled. A
+//! generation is deleted only after it has begun to end, and outlives its table until then.
+
+use super::Controller;
+use coppicedb_model::TableId;
+use coppicedb_protocol::{
+    CatalogResponse, FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, LeaderContext, MAX_STREAM_SHARD_COUNT,
+    MonotonicTime, StreamLoad, StreamSchema, TableRecord, Timestamp, WarmThroughput,
+};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// A table that has this many generations gets no further stream until some have expired.
+const MAX_GENERATION_COUNT: usize = 40;
+const MIN_SHARD_COUNT: usize = 4;
+/// A new stream has a shard for this many groups.
+const GROUPS_PER_SHARD: usize = 4;
+/// A stream is resharded once its mean shard has exceeded either rate for `OVERLOAD_DURATION`.
+const MAX_SHARD_BYTE_RATE: f64 = 2e6;
+const MAX_SHARD_RECORD_RATE: f64 = 2_000.0;
+const OVERLOAD_DURATION: Duration = Duration::from_secs(20);
+
+/// Decides when the traffic of a generation needs more shards.
+#[derive(Default)]
+pub(super) struct ShardLoadMonitor {
+    /// Since when each generation has been above a rate limit.
+    overload_times: BTreeMap<TableId, MonotonicTime>,
+}
+
+impl ShardLoadMonitor {
+    /// Returns whether `load` has exceeded the limits of `shard_count` shards for long enough.
+    fn record_load(&mut self, now: MonotonicTime, load: StreamLoad, shard_count: u16) -> bool {
+        let needed_count = (load.byte_rate / MAX_SHARD_BYTE_RATE).max(load.record_rate / MAX_SHARD_RECORD_RATE);
+        if needed_count <= f64::from(shard_count) {
+            self.overload_times.remove(&load.feed_id);
+            return false;
+        }
+        now - *self.overload_times.entry(load.feed_id).or_insert(now) >= OVERLOAD_DURATION
+    }
+}
+
+impl Controller {
+    /// Returns the generations of the streams of `table_name`, or of all tables, oldest first.
+    pub(super) fn list_generations(&self, table_name: Option<&str>) -> Vec<Arc<FeedRecord>> {
+        let is_listed = |stream: &StreamSchema| table_name.is_none_or(|name| name == stream.table_name);
+        let feeds = self.state.get_map().feeds.iterate_feeds();
+        feeds.filter(|feed| feed.get_stream().is_some_and(is_listed)).cloned().collect()
+    }
+
+    /// Checks that `table` can get the stream that its settings ask for.
+    pub(super) fn check_generation_count(&self, table: &TableRecord) -> Result<(), CatalogResponse> {
+        if !table.settings.stream.needs_feed() || self.list_generations(Some(&table.name)).len() < MAX_GENERATION_COUNT
+        {
+            return Ok(());
+        }
+        Err(CatalogResponse::Invalid(format!(
+            "table {0} has reached its limit of {MAX_GENERATION_COUNT} streams; wait until some have expired, or run \
+             `coppice admin delete-streams {0}`",
+            table.name
+        )))
+    }
+
+    fn begin_end(&mut self, feed: &FeedRecord) {
+        self.raise_feed_version();
+        self.put_feed(FeedRecord { end: Some(self.build_barrier()), ..feed.clone() });
+    }
+
+    fn add_generation(&mut self, source: &TableRecord, stream: StreamSchema, parent_id: Option<TableId>) -> FeedRecord {
+        // All shards would otherwise start in one group, which a busy table outruns.
+        let leaf_rate = u64::from(self.state.get_map().get_split_limits(source.id).write_rate);
+        let throughput =
+            WarmThroughput { read_rate: 0, write_rate: u64::from(stream.shard_count) * leaf_rate, is_spreading: true };
+        let created_unix_ms = stream.generation_unix_ms;
+        let definition =
+            FeedDefinition { table_id: source.id, name: String::new(), schema: FeedSchema::Stream(stream), parent_id };
+        self.add_feed(source, definition, created_unix_ms, Some(throughput))
+    }
+
+    /// Adds the changes that make the generations of `table` follow its settings. `is_new` says that it has no item yet.
+    pub(super) fn update_table_streams(&mut self, table: &mut TableRecord, is_new: bool, unix_ms: u64) {
+        let settings = table.settings.stream;
+        let is_enabled = settings.view_type.is_some() && !table.is_deleting;
+        let feeds = self.state.get_map().feeds.iterate_table_feeds(table.id);
+        for feed in Vec::from_iter(feeds.filter(|feed| feed.get_stream().is_some()).cloned()) {
+            let feed_with_retention = FeedRecord { retention_seconds: settings.retention_seconds, ..(*feed).clone() };
+            if feed.end.is_none() && (!is_enabled || settings.needs_feed()) {
+                self.begin_end(&feed_with_retention);
+            } else if feed_with_retention != *feed {
+                self.put_feed(feed_with_retention);
+            }
+        }
+        let Some(view_type) = settings.view_type.filter(|_| is_enabled && settings.needs_feed()) else { return };
+        let earlier_feeds = self.list_generations(Some(&table.name));
+        let earlier_times = earlier_feeds.iter().filter_map(|feed| Some(feed.get_stream()?.created_unix_ms + 1));
+        let created_unix_ms = earlier_times.fold(unix_ms, Ord::max);
+        let group_count = self.state.get_map().iterate_active_data_groups().count();
+        let shard_count = (group_count / GROUPS_PER_SHARD).clamp(MIN_SHARD_COUNT, MAX_STREAM_SHARD_COUNT.into());
+        let stream = StreamSchema {
+            table_name: table.name.clone(),
+            key_schema: table.key_schema.clone(),
+            created_unix_ms,
+            generation_unix_ms: created_unix_ms,
+            parent_unix_ms: None,
+            view_type,
+            shard_count: (shard_count.next_power_of_two() as u16).max(settings.min_shard_count),
+            is_sharded_by_hash_key: settings.is_sharded_by_hash_key,
+        };
+        table.settings.stream.latest_unix_ms = Some(created_unix_ms);
+        let feed = self.add_generation(table, stream, None);
+        // No group serves a new table without its feeds, so the stream needs no barrier to have every change.
+        let sequence = is_new.then_some(Timestamp::default());
+        self.put_feed(FeedRecord { start: FeedBarrier { sequence, ..feed.start }, ..feed });
+    }
+
+    /// Doubles the shards of each stream that has fewer than its settings or its traffic ask for.
+    pub(super) fn reshard_streams(&mut self, context: &LeaderContext<'_>) {
+        let mut feeds = self.list_generations(None);
+        feeds.retain(|feed| feed.start.sequence.is_some() && feed.end.is_none());
+        self.shard_loads.overload_times.retain(|&feed_id, _| feeds.iter().any(|feed| feed.id == feed_id));
+        if feeds.is_empty() {
+            return;
+        }
+        let loads = StreamLoad::sum_by_feed(self.observations.groups.values().map(|group| &group.load));
+        for feed in feeds {
+            let source = self.state.get_map().tables.get(&feed.definition.table_id).cloned();
+            let (Some(parent), Some(source)) = (feed.get_stream(), source) else { continue };
+            let load = loads.get(&feed.id).copied().unwrap_or(StreamLoad { feed_id: feed.id, ..StreamLoad::default() });
+            let is_due = self.shard_loads.record_load(context.now, load, parent.shard_count)
+                || parent.shard_count < source.settings.stream.min_shard_count;
+            if !is_due || parent.shard_count == MAX_STREAM_SHARD_COUNT || self.check_table_count(1).is_err() {
+                continue;
+            }
+            let child = StreamSchema {
+                generation_unix_ms: (context.clock.get_wall_time().as_millis() as u64)
+                    .max(parent.generation_unix_ms + 1),
+                parent_unix_ms: Some(parent.generation_unix_ms),
+                shard_count: 2 * parent.shard_count,
+                ..parent.clone()
+            };
+            tracing::info!(table = source.name, shard_count = child.shard_count, "stream resharded");
+            self.begin_end(&feed);
+            let child_feed = self.add_generation(&source, child, Some(feed.id));
+            self.put_feed(child_feed);
+        }
+    }
+
+    /// Deletes those of `feed_ids` that are generations with an end, and whose parents are deleted.
+    pub(super) fn delete_generations(&mut self, context: &mut LeaderContext<'_>, feed_ids: &[TableId]) {
+        self.has_changed |= self.state.has_pending_changes();
+        for &feed_id in feed_ids {
+            let feeds = &self.state.get_map().feeds;
+            // A consumer that finishes a parent would not notice that its children are missing.
+            let has_parent =
+                |feed: &FeedRecord| feed.definition.parent_id.is_some_and(|id| feeds.get_feed(id).is_some());
+            if feeds.get_feed(feed_id).is_some_and(|feed| feed.end.is_some() && !has_parent(feed)) {
+                self.delete_feed(feed_id);
+            }
+        }
+        self.state.write_version(context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_only_a_sustained_rate_above_either_limit_needs_more_shards() {
+        let idle = StreamLoad::default();
+        for busy in [StreamLoad { byte_rate: 8.1e6, ..idle }, StreamLoad { record_rate: 8_100.0, ..idle }] {
+            let mut monitor = ShardLoadMonitor::default();
+            for (seconds, load, shard_count, expected) in [
+                (0, busy, 4, false),
+                (15, idle, 4, false),
+                (16, busy, 4, false),
+                (30, busy, 4, false),
+                (36, busy, 4, true),
+                (37, busy, 8, false),
+            ] {
+                let now = MonotonicTime::default() + Duration::from_secs(seconds);
+                assert_eq!(monitor.record_load(now, load, shard_count), expected, "seconds={seconds}");
+            }
+        }
+    }
+}

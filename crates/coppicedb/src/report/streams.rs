@@ -1,0 +1,64 @@
+//! The streams in `coppice status`.
+
+use super::backup::format_retention;
+use super::{format_size, format_table};
+use coppicedb_controller::{ClusterStatus, StreamStatus};
+
+/// Streams should leave this fraction of the free space to the tables and to repairs.
+const RESERVED_SPACE_DIVISOR: u64 = 4;
+
+fn format_space_warning(streams: &[StreamStatus], replica_count: u64, free_bytes: u64) -> String {
+    let growth_bytes = streams.iter().map(StreamStatus::compute_growth_bytes).fold(0, u64::saturating_add);
+    let needed_bytes = growth_bytes.saturating_mul(replica_count);
+    if needed_bytes <= free_bytes - free_bytes / RESERVED_SPACE_DIVISOR {
+        return String::new();
+    }
+    format!(
+        "WARNING: at the present rate, the streams need another {} with their replicas, and the disks have {} free. Full \
+         disks refuse writes. Shorten the retention with `coppice admin set-stream`, or add nodes.\n",
+        format_size(needed_bytes),
+        format_size(free_bytes)
+    )
+}
+
+pub(super) fn format_streams(status: &ClusterStatus) -> String {
+    if status.streams.is_empty() {
+        return String::new();
+    }
+    let rows = status.streams.iter().map(|stream| {
+        [
+            stream.table.clone(),
+            format!("{:?}", stream.state).to_lowercase(),
+            stream.shard_count.to_string(),
+            format!("{} ms", stream.lag_ms),
+            format_retention(stream.retention_seconds),
+            format_size(stream.size_bytes),
+            format_size(stream.projected_size_bytes),
+        ]
+    });
+    let table = format_table(["TABLE", "STREAM", "SHARDS", "LAG", "RETENTION", "SIZE", "PROJECTED"], rows);
+    let replica_count = status.groups.iter().map(|group| group.members.len() as u64).max().unwrap_or(1);
+    // The nodes of one machine can share a volume, whose space must count once.
+    let data_nodes = status.nodes.iter().filter(|node| node.up && !node.is_gateway_only);
+    let volumes = data_nodes.map(|node| ((&node.machine, node.disk_capacity_bytes), node.disk_free_bytes));
+    let free_bytes = volumes.collect::<std::collections::BTreeMap<_, _>>().values().sum();
+    format!("\n{table}\n{}", format_space_warning(&status.streams, replica_count, free_bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn test_warning_counts_the_remaining_growth_of_all_replicas() {
+        let stream = json!({
+            "table": "wallets", "created_unix_ms": 1, "state": "ENABLED", "view_type": "KEYS_ONLY", "shard_count": 4,
+            "retention_seconds": 60, "hidden_tables": [], "size_bytes": 100, "projected_size_bytes": 200, "lag_ms": 0,
+            "backlog_bytes": 0,
+        });
+        let streams = [serde_json::from_value(stream).unwrap()];
+        assert_eq!(format_space_warning(&streams, 3, 400), "");
+        assert!(format_space_warning(&streams, 3, 396).contains("need another 300 B with their replicas"));
+    }
+}

@@ -1,0 +1,166 @@
+//! Measures the age of each stream's records, and deletes those that have expired.
+//!
+//! Invariants: no wall clock expires a record. Its age is the sum of the pauses between later samples, which omits any
+//! time without a coordinator. A shard's header names a record before that record is deleted.
+
+use crate::host::{FeedConfig, FeedHost};
+use crate::stream_table::{SERIES_START, StreamError, StreamResult, StreamTable};
+use crate::{fetch_watermarks, tasks::run_feed_tasks};
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, FeedRecord, StreamEntry, StreamPosition,
+    StreamSample, StreamSeries, Timestamp,
+};
+use futures_util::future::join;
+use futures_util::stream::{self, StreamExt};
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+/// A record is kept for this fraction of the retention period longer, because a monotonic clock can run fast.
+const CLOCK_MARGIN_DIVISOR: u64 = 100;
+/// The pause between two passes of trimming is this fraction of the retention period, within bounds.
+const PASS_INTERVAL_DIVISOR: u32 = 60;
+const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60);
+/// The shards of one generation that are trimmed at once.
+const TRIM_CONCURRENCY: usize = 64;
+
+/// Samples and trims every generation while `is_coordinator` holds.
+pub(crate) async fn run_retention(host: &impl FeedHost, config: FeedConfig, is_coordinator: &Cell<bool>) {
+    let is_due = |feed: &FeedRecord| feed.get_stream().is_some() && feed.start.sequence.is_some();
+    run_feed_tasks(host, is_coordinator, is_due, async |feed| {
+        let retention = Retention { table: StreamTable { client: host, feed_id: feed.id }, host, config, feed: &feed };
+        join(retention.store_samples(), retention.trim_records()).await;
+    })
+    .await;
+}
+
+struct Retention<'a, H> {
+    host: &'a H,
+    config: FeedConfig,
+    /// As it was when the task started.
+    feed: &'a FeedRecord,
+    table: StreamTable<'a, H>,
+}
+
+impl<H: FeedHost> Retention<'_, H> {
+    async fn store_samples(&self) {
+        loop {
+            let sample = self.prepare_sample().await;
+            self.host.sleep_for(self.config.sample_interval).await;
+            if let Err(error) = async { self.store_sample(sample?).await }.await {
+                tracing::debug!(feed_id = self.table.feed_id.0, ?error, "a stream's sample was not stored");
+            }
+        }
+    }
+
+    async fn find_latest_sample(&self) -> StreamResult<StreamSample> {
+        self.table.find_sample(StreamSeries::SamplesByAge, StreamPosition::MAX).await
+    }
+
+    /// Returns a sample that can be stored after one `sample_interval`. The watermarks precede the read of the age, so a
+    /// pause of this node cannot give recent records an earlier age.
+    async fn prepare_sample(&self) -> StreamResult<StreamSample> {
+        let watermarks = fetch_watermarks(self.host, self.feed).await?;
+        let latest = self.find_latest_sample().await?;
+        Ok(StreamSample {
+            age_ms: latest.age_ms + self.config.sample_interval.as_millis() as u64,
+            delivered: latest.delivered.max(watermarks.delivered),
+            resolved: latest.resolved.max(watermarks.resolved),
+        })
+    }
+
+    async fn store_sample(&self, sample: StreamSample) -> StreamResult<()> {
+        let entry = StreamEntry::Sample(sample);
+        self.table.store_entry(StreamSeries::SamplesByAge, StreamPosition(sample.age_ms.into()), entry.clone()).await?;
+        let position = StreamPosition::from_sequence_end(sample.delivered);
+        self.table.store_entry(StreamSeries::SamplesByDelivery, position, entry).await
+    }
+
+    async fn trim_records(&self) {
+        // No record up to this sequence is left, so a pass need not step over their deletions.
+        let mut trimmed = Timestamp::default();
+        loop {
+            let feed = self.host.get_map().feeds.get_feed(self.table.feed_id).cloned();
+            let retention = Duration::from_secs(feed.map_or(0, |feed| feed.retention_seconds));
+            let interval = (retention / PASS_INTERVAL_DIVISOR).min(MAX_PASS_INTERVAL);
+            self.wait_for_pass(interval, retention).await;
+            if let Err(error) = self.run_pass(&mut trimmed).await {
+                tracing::debug!(feed_id = self.table.feed_id.0, ?error, "a stream was not trimmed");
+            }
+        }
+    }
+
+    /// Sleeps for `interval`, or until the retention period is no longer `retention`.
+    async fn wait_for_pass(&self, interval: Duration, retention: Duration) {
+        let step = self.config.sample_interval;
+        for _ in 0..interval.as_millis().div_ceil(step.as_millis()).max(1) {
+            self.host.sleep_for(step).await;
+            let map = self.host.get_map();
+            if map.feeds.get_feed(self.table.feed_id).is_none_or(|feed| feed.retention_seconds != retention.as_secs()) {
+                break;
+            }
+        }
+    }
+
+    /// Returns the catalog's record. The node's map can have a shorter retention period that was since raised.
+    async fn fetch_feed(&self) -> StreamResult<Arc<FeedRecord>> {
+        let table_name = self.feed.get_stream().map(|stream| stream.table_name.clone());
+        let request = CatalogRequest::ListStreams { table_name };
+        match self.host.execute_request(ClientRequest::Catalog(request)).await {
+            Ok(ClientResponse::Catalog(CatalogResponse::Streams(feeds))) => {
+                feeds.into_iter().find(|feed| feed.id == self.feed.id).ok_or(StreamError::Trimmed)
+            }
+            _ => Err(StreamError::Unavailable),
+        }
+    }
+
+    /// Deletes what the previous pass has found expired, and then advances the horizon. A reader that starts at the
+    /// horizon thus has the interval of the passes to get ahead of the deletions.
+    async fn run_pass(&self, trimmed: &mut Timestamp) -> StreamResult<()> {
+        let feed = self.fetch_feed().await?;
+        let horizon = self.table.read_horizon().await?;
+        if feed.get_end_sequence().is_some_and(|end| horizon >= end) {
+            let request = CatalogRequest::DeleteGenerations { feed_ids: vec![feed.id] };
+            return self
+                .host
+                .execute_request(ClientRequest::Catalog(request))
+                .await
+                .map(drop)
+                .or(Err(StreamError::Unavailable));
+        }
+        let range = [*trimmed, horizon].map(StreamPosition::from_sequence_end);
+        let shards = stream::iter(0..feed.get_stream().map_or(0, |stream| stream.shard_count));
+        let results = shards.map(|index| self.trim_shard(index, range)).buffer_unordered(TRIM_CONCURRENCY);
+        // One unavailable shard must not stop the others.
+        if results.fold(true, async |is_complete, result| is_complete && result.is_ok()).await {
+            *trimmed = horizon;
+        }
+        self.advance_horizon(&feed).await
+    }
+
+    async fn trim_shard(&self, shard_index: u16, [after, through]: [StreamPosition; 2]) -> StreamResult<()> {
+        let series = StreamSeries::Shard(shard_index);
+        let range = series.build_range(self.table.feed_id, after, through);
+        let Some(StreamEntry::Record(last)) = self.table.find_last_entry(range.clone()).await? else { return Ok(()) };
+        self.table.store_entry(series, SERIES_START, StreamEntry::Header(last.origin.get_position())).await?;
+        self.table.delete_range(range).await
+    }
+
+    async fn advance_horizon(&self, feed: &FeedRecord) -> StreamResult<()> {
+        let retention_ms = feed.retention_seconds * 1_000;
+        let age_ms = self.find_latest_sample().await?.age_ms;
+        let expired_age_ms = age_ms.saturating_sub(retention_ms + retention_ms / CLOCK_MARGIN_DIVISOR);
+        let sample = self.table.find_sample(StreamSeries::SamplesByAge, StreamPosition(expired_age_ms.into())).await?;
+        if sample.age_ms == 0 {
+            return Ok(());
+        }
+        self.table
+            .store_entry(StreamSeries::SamplesByAge, SERIES_START, StreamEntry::Horizon(sample.delivered))
+            .await?;
+        for (series, through) in [
+            (StreamSeries::SamplesByDelivery, StreamPosition::from_sequence_end(sample.delivered)),
+            (StreamSeries::SamplesByAge, StreamPosition(sample.age_ms.into())),
+        ] {
+            self.table.delete_range(series.build_range(feed.id, SERIES_START, through)).await?;
+        }
+        Ok(())
+    }
+}
