@@ -27,6 +27,8 @@ pub const MAX_POLL_EVENT_COUNT: usize = 2 * MAX_CONNECTION_COUNT as usize;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The head of an SDK's request fits.
 const MAX_PEEK_BYTES: usize = 4 << 10;
+/// It exceeds a write's deadline by more than the wait for the client that a request's date can leave out.
+const UNKNOWN_SOCKET_AGE: Duration = REQUEST_TIMEOUT.saturating_mul(2);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 enum ClientStream {
@@ -202,7 +204,7 @@ fn read_establishment_time(socket: &TcpStream) -> Instant {
         let pointer = (&raw mut information).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut size_bytes), information)
     };
-    now - if status == 0 { Duration::from_millis(information.tcpi_last_data_sent.into()) } else { REQUEST_TIMEOUT }
+    now - if status == 0 { Duration::from_millis(information.tcpi_last_data_sent.into()) } else { UNKNOWN_SOCKET_AGE }
 }
 
 /// Hands accepted connections to the API threads.
@@ -314,5 +316,21 @@ impl Acceptor {
     pub async fn drain_connections(self) {
         drop((self.listener, self.senders));
         drop(self.permits.acquire_many(self.max_connection_count).await);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::{fd::OwnedFd, unix::net::UnixStream};
+
+    #[tokio::test]
+    async fn test_socket_of_unknown_age_is_older_than_any_request_that_can_apply() {
+        // `TCP_INFO` fails for a socket of another protocol.
+        let (socket, _peer) = UnixStream::pair().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let socket = TcpStream::from_std(OwnedFd::from(socket).into()).unwrap();
+        let age = read_establishment_time(&socket).elapsed();
+        assert!(age > REQUEST_TIMEOUT + Duration::from_secs(1), "age={age:?}");
     }
 }
