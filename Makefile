@@ -5,7 +5,7 @@ COPPICE := $(TARGET_DIRECTORY)/release/coppice
 SHELL_SCRIPTS = $(shell grep -rlIE '^.!/(usr/)?bin/(env )?(ba)?sh' .ci scripts packaging tests \
 	--exclude-dir=.venv --exclude-dir=node_modules)
 
-.PHONY: build optimized demo check test test-dependencies dist data-archive clean
+.PHONY: build optimized demo check test test-dependencies dist data-archive format-snapshot clean
 .PHONY: lint lint-sources lint-format lint-shell lint-python lint-links clippy
 
 build:
@@ -51,11 +51,14 @@ dist: optimized
 
 # Saves a data directory of this build for the tests of later builds; see docs/internals/formats.md.
 VERSION = $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
-FORMAT_VERSION = $(shell sed -n 's/^const FORMAT_VERSION: u32 = \(.*\);/\1/p' crates/storage/src/checkpoint.rs)
+FORMAT_VERSION = $(shell sed -n 's/^pub const LATEST_FORMAT_VERSION: u32 = \(.*\);/\1/p' crates/storage/src/storage/format_version.rs)
 
 data-archive:
 	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/coppice-$(VERSION)-format-$(FORMAT_VERSION).tar.gz \
 		scripts/with-rocksdb cargo test --workspace --test process test_generated_data_directory
+
+format-snapshot:
+	COPPICE_TEST_WRITE_SNAPSHOT=1 cargo test -p coppicedb-storage --test format_snapshots
 
 clean:
 	cargo clean

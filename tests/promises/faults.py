@@ -295,6 +295,9 @@ class Faults:
                 self.restorable_times.add(restorable_time)
 
 
+CreateFaults = Callable[[Cluster, Path, list[str], random.Random], Faults]
+
+
 def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
     """Restores the last of `restorable_times`, a time after every write, `crash_time` and `kill_time`.
 
@@ -330,7 +333,7 @@ def check_roles(cluster: Cluster) -> None:
             raise FaultTestError("; ".join(errors))
 
 
-def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace) -> bool:
+def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace, create_faults: CreateFaults) -> bool:
     """Returns whether purlane verified its table."""
     flags = [f"--endpoints={','.join(node.endpoint for node in cluster.nodes)}"]
     flags += [f"--credentials-file={cluster.credentials_file}"]
@@ -351,7 +354,7 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace)
             load_flags = [f"--name={name}", f"--seed={arguments.seed}", *CLIENT_FLAGS[name]]
             processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
         processes.append(subprocess.Popen([*client, "indexes", f"--seed={arguments.seed}"]))
-        faults = Faults(cluster, directory, client, random.Random(arguments.seed))
+        faults = create_faults(cluster, directory, client, random.Random(arguments.seed))
         faults.inject_all(arguments.mount_disks)
         time.sleep(1)
     except BaseException:
@@ -391,13 +394,13 @@ def find_free_ports() -> int:
     raise FaultTestError(f"no {PORT_COUNT} consecutive ports are free in {candidates}")
 
 
-def run_test() -> None:
+def run_test(create_faults: CreateFaults = Faults, command_arguments: list[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--port", type=int, help=f"the first of {PORT_COUNT} loopback ports; by default, free ones")
     parser.add_argument("--mount-disks", action="store_true", help="mount and fill tmpfs disks; use with unshare -rm")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(command_arguments)
     arguments.port = arguments.port or find_free_ports()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="coppice-promises-"))
@@ -409,7 +412,7 @@ def run_test() -> None:
             if arguments.mount_disks:
                 cluster.mount_disks()
             cluster.bootstrap_cluster()
-            is_verified = run_faults(cluster, directory, arguments)
+            is_verified = run_faults(cluster, directory, arguments, create_faults)
             is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
         except (FaultTestError, RuntimeError, TimeoutError) as error:
             print(f"error: {error}")

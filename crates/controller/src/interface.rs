@@ -127,6 +127,8 @@ pub enum AgentOutput {
     /// Makes the replica the group's only voter, if its log still ends at `last_position`. It logs `controller_effect`,
     /// or else the effect that makes a data group settle.
     RecoverGroup { group_id: GroupId, last_position: (Term, LogIndex), controller_effect: Option<Effect> },
+    /// Raises the format version of the node's directory, from which its frames spread it.
+    RaiseFormatVersion(u32),
     /// Answers [`crate::Agent::handle_admin_request`].
     AdminResponse { request_id: u64, result: AdminResult },
 }

@@ -10,6 +10,8 @@ mod controller;
 mod failure_domains;
 mod interface;
 mod messages;
+#[cfg(feature = "next-version")]
+pub mod next_version;
 pub mod planner;
 mod topology;
 mod versioned_map;

@@ -58,9 +58,21 @@ pub(crate) enum ControllerRequest {
     Drain { node_id: NodeId, is_draining: bool },
     /// Answered by `RepairTimeouts`.
     SetRepairTimeouts(RepairTimeouts),
+    #[cfg(feature = "next-version")]
+    NextVersionReport(Report),
 }
 
 impl ControllerRequest {
+    /// Returns the request in `bytes`, with the variants of all format versions converted to one.
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let request = decode(bytes).ok()?;
+        #[cfg(feature = "next-version")]
+        if let Self::NextVersionReport(report) = request {
+            return Some(Self::Report(report));
+        }
+        Some(request)
+    }
+
     pub fn to_group_request(&self) -> GroupRequest {
         GroupRequest::Internal(encode(self))
     }
@@ -76,7 +88,7 @@ pub fn encode_catalog_request(request: CatalogRequest) -> GroupRequest {
 /// because its answer replaces a map that a rollback has abandoned.
 pub fn is_map_request(request: &GroupRequest) -> bool {
     let GroupRequest::Internal(bytes) = request else { return false };
-    matches!(decode(bytes), Ok(ControllerRequest::Report(_) | ControllerRequest::Watch(_)))
+    matches!(ControllerRequest::from_bytes(bytes), Some(ControllerRequest::Report(_) | ControllerRequest::Watch(_)))
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -249,4 +261,5 @@ pub(crate) struct NodeDescription {
     pub map_version: u64,
     /// See [`crate::LocalNode::find_disk_objection`].
     pub disk_objection: Option<String>,
+    pub versions: crate::NodeVersions,
 }

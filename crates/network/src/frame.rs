@@ -1,4 +1,4 @@
-//! The format of a frame: a version byte, a fixed-size header, and any number of messages.
+//! The format of a frame: two version bytes, a fixed-size header, and any number of messages.
 //!
 //! The header has a fixed size so that it can be filled in last. Its hybrid clock then covers every timestamp in the
 //! messages.
@@ -9,15 +9,20 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Changes whenever the encoding of a header or of any message does; see `docs/internals/formats.md`.
-const FORMAT_VERSION: u8 = 9;
+/// The first format version with this header. Later ones only append variants to messages; see
+/// `docs/internals/formats.md`.
+pub const FIRST_HEADER_VERSION: u8 = 9;
 const HEADER_FIELD_COUNT: usize = 9;
-/// The size of an encoded [`Header`], with the version byte.
-pub const HEADER_BYTES: usize = 1 + 8 * HEADER_FIELD_COUNT;
+/// The size of an encoded [`Header`], with the version bytes.
+pub const HEADER_BYTES: usize = 2 + 8 * HEADER_FIELD_COUNT;
 
 /// The start of every frame.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Header {
+    /// The format version of the sender's directory. Its messages can have everything that this version has added.
+    pub format_version: u8,
+    /// The latest format version that the sender's release supports.
+    pub latest_format_version: u8,
     /// 0 until the sender has joined a cluster.
     pub cluster_id: u64,
     /// The node that built the frame. A relay does not change it.
@@ -37,9 +42,9 @@ pub struct Header {
 impl Header {
     /// Overwrites the first [`HEADER_BYTES`] of `frame`.
     pub fn write_to(self, mut frame: &mut [u8]) {
-        let Self { cluster_id, sender, receiver, incarnation, sent_at, clock, history } = self;
+        let Self { cluster_id, sender, receiver, incarnation, sent_at, clock, history, .. } = self;
         let HistoryStamp { map_version, epoch_id, epoch_end_version } = history;
-        frame.put_u8(FORMAT_VERSION);
+        frame.put_slice(&[self.format_version, self.latest_format_version]);
         for field in [
             cluster_id,
             sender.0,
@@ -55,13 +60,16 @@ impl Header {
         }
     }
 
-    /// Returns the header and the messages of `frame`, unless it is too short or has another version.
+    /// Returns the header and the messages of `frame`, unless it is too short or has an earlier header.
     pub fn read_from(frame: &[u8]) -> Option<(Self, &[u8])> {
         let (mut fields, messages) = frame.split_at_checked(HEADER_BYTES)?;
-        if fields.get_u8() != FORMAT_VERSION {
+        let format_version = fields.get_u8();
+        if format_version < FIRST_HEADER_VERSION {
             return None;
         }
         let header = Self {
+            format_version,
+            latest_format_version: fields.get_u8(),
             cluster_id: fields.get_u64_le(),
             sender: NodeId(fields.get_u64_le()),
             receiver: NodeId(fields.get_u64_le()),

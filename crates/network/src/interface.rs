@@ -33,7 +33,7 @@ pub enum Sender {
     Member(NodeId),
     /// It addressed a node that used to have this node's address.
     Misdirected(NodeId),
-    /// It belongs to another cluster, or one of the two nodes belongs to none.
+    /// It belongs to another cluster, or one of the two nodes belongs to none, or its release lacks this node's format.
     Foreign,
 }
 

@@ -22,7 +22,7 @@ mod links;
 mod multiplexer;
 mod network;
 
-pub use frame::{Deadline, HEADER_BYTES, Header, LinkMessage, RelayPurpose};
+pub use frame::{Deadline, FIRST_HEADER_VERSION, HEADER_BYTES, Header, LinkMessage, RelayPurpose};
 pub use interface::{BatchingConfig, NetworkEvent, Payload, PeerCounters, Sender, TrafficClass};
 pub use multiplexer::{Multiplexer, PeerEvent, ShardMessage};
 pub use network::{Network, Received, ReceivedHeader};

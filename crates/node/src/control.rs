@@ -84,12 +84,22 @@ impl Node {
 
     /// Calls the agent and executes what it asks for.
     pub(crate) fn run_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
+        self.call_agent(action);
+        self.execute_agent_outputs();
+    }
+
+    /// The caller must then call [`Self::execute_agent_outputs`].
+    pub(crate) fn call_agent(&mut self, action: impl FnOnce(&mut Agent, MonotonicTime, &dyn LocalNode)) {
+        self.publish_format_versions();
         self.agent.set_has_replicas(self.host.has_replicas());
         action(
             &mut self.agent,
             self.now,
             &LocalView { host: &self.host, groups: &self.groups, stalls: &self.stalls, now: self.now },
         );
+    }
+
+    pub(crate) fn execute_agent_outputs(&mut self) {
         self.host.allow_leading_alone(self.agent.can_lead_alone());
         self.host.allow_finishing_rejoin(self.agent.can_finish_rejoin());
         self.host.allow_first_replica(self.agent.can_accept_replica());
@@ -109,6 +119,7 @@ impl Node {
                 }
                 AgentOutput::CreateGroup(group_id) => self.host.create_group(group_id),
                 AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),
+                AgentOutput::RaiseFormatVersion(version) => self.raise_format_version(version),
                 AgentOutput::TrustDisk => drop(self.host.trust_disk()),
                 AgentOutput::RecoverGroup { group_id, last_position, controller_effect } => {
                     let effect = controller_effect.unwrap_or_else(coppicedb_partition::build_recovery_effect);

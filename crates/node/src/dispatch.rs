@@ -18,6 +18,7 @@ use std::time::Duration;
 pub(crate) struct Origin {
     pub sender: Sender,
     pub history: HistoryStamp,
+    pub format_version: u32,
 }
 
 impl Node {
@@ -28,9 +29,13 @@ impl Node {
     }
 
     pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Origin {
-        let Header { clock, history, .. } = received.get_header();
+        let Header { clock, history, cluster_id, format_version, .. } = received.get_header();
         let is_from_grid = received.is_from_grid();
-        let origin = Origin { sender: self.peers.network.handle_header(received), history };
+        let format_version = format_version.into();
+        if cluster_id == self.map.cluster_id && cluster_id != 0 {
+            self.raise_format_version(format_version);
+        }
+        let origin = Origin { sender: self.peers.network.handle_header(received), history, format_version };
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
         self.clock.observe_timestamp(clock);
         self.handle_network_events();
@@ -45,11 +50,17 @@ impl Node {
     }
 
     /// Handles a message of a frame, if its sender may send it.
-    pub(crate) fn handle_peer_message(&mut self, Origin { sender, history }: Origin, message: Message) {
+    pub(crate) fn handle_peer_message(&mut self, origin: Origin, message: Message) {
+        let Origin { sender, history, format_version } = origin;
         match (sender, message) {
             (_, Message::Agent(message)) => {
                 let has_same_history = self.has_same_history(history);
-                self.run_agent(|agent, now, node| agent.handle_message(now, node, &message, has_same_history));
+                self.call_agent(|agent, now, node| agent.handle_message(now, node, &message, has_same_history));
+                // Any cluster can contact a waiting node, so that takes only the version of the one that it enters.
+                if self.map.cluster_id == 0 && self.agent.get_map().cluster_id != 0 {
+                    self.raise_format_version(format_version);
+                }
+                self.execute_agent_outputs();
             }
             (Sender::Member(gateway_id), Message::ReadThroughFollower { leader_id, read }) => {
                 let term_confirmation = self.host.get_term_confirmation(read.group_id);

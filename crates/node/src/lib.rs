@@ -13,6 +13,7 @@ mod control;
 mod delegated_replies;
 mod dispatch;
 mod expiry;
+mod format_versions;
 mod groups;
 mod history_filter;
 mod interface;

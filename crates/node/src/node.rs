@@ -150,6 +150,7 @@ impl Node {
             replica_messages: Vec::new(),
             shutdown_started_at: None,
         };
+        node.publish_format_versions();
         node.store_join_addresses()?;
         node.apply_map(node.agent.get_map().clone());
         if !is_disk_current {
@@ -395,7 +396,7 @@ impl Node {
         } else if !self.deferred_inputs.is_empty() {
             inputs.splice(..0, std::mem::take(&mut self.deferred_inputs));
         }
-        let mut origin = Origin { sender: Sender::Foreign, history: Default::default() };
+        let mut origin = Origin { sender: Sender::Foreign, history: Default::default(), format_version: 0 };
         let messages = inputs
             .iter()
             .filter_map(|input| if let Input::Peer(Received::Payload(message)) = input { Some(message) } else { None });

@@ -22,9 +22,10 @@ mod simulation;
 #[cfg(test)]
 mod sole_voter_tests;
 mod topology;
+mod upgrades;
 mod workloads;
 mod world;
 
 pub use campaign::{CampaignReport, run_campaign};
 pub use scale::{ScaleOptions, run_scale};
-pub use simulation::{Counters, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, SeedReport, run_seed};
+pub use simulation::{Counters, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED, SeedReport, run_seed};

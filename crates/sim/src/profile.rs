@@ -125,6 +125,7 @@ impl Profile {
                 max_skipped_key_count: 2,
                 max_scan_step_work: 2,
                 reserved_disk_bytes: 1 << 20,
+                latest_format_version: coppicedb_storage::LATEST_FORMAT_VERSION,
             },
             batching: BatchingConfig {
                 min_node_count: rng.usize(..2 * MAX_MACHINE_COUNT),

@@ -18,6 +18,7 @@ use crate::lost_groups::run_lost_group_simulation;
 use crate::old_copies::run_old_copy_simulation;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::run_scenario;
+use crate::upgrades::run_upgrade_simulation;
 use crate::world::{Event, World};
 
 /// How often each counted branch ran, by name.
@@ -38,10 +39,15 @@ pub struct SeedReport {
 pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
 /// From this seed on, groups lose their quorum permanently, and are recovered.
 pub const FIRST_LOST_GROUP_SEED: u64 = 2_000_000_000;
+/// From this seed on, the ordinary scenario includes a rolling upgrade.
+pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
 
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed);
+    if seed >= FIRST_UPGRADE_SEED {
+        return run_upgrade_simulation(rng);
+    }
     if seed >= FIRST_LOST_GROUP_SEED {
         return run_lost_group_simulation(rng);
     }

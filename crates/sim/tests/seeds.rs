@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use coppicedb_sim::{CampaignReport, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, run_campaign, run_seed};
+use coppicedb_sim::{
+    CampaignReport, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED, run_campaign, run_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -13,6 +15,7 @@ const SEEDS_PER_CORE: u64 = 200;
 const MAX_SEED_COUNT: u64 = 2_000;
 const OLD_COPY_SEED_COUNT: u64 = 60;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
+const UPGRADE_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
     "block damaged",
@@ -89,6 +92,14 @@ fn test_lost_group_seeds_pass() {
     let counters = run_seeds(FIRST_LOST_GROUP_SEED..FIRST_LOST_GROUP_SEED + LOST_GROUP_SEED_COUNT).counters;
     for name in ["group recovered", "survivor has an old disk", "write lost by a recovery"] {
         assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_upgrade_seeds_pass() {
+    let counters = run_seeds(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + UPGRADE_SEED_COUNT).counters;
+    for name in ["release rolled back", "finalization failed", "upgrade finalized", "old release refused"] {
+        assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
     }
 }
 

@@ -8,11 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::copy::{CopyTask, CopyWorker};
 use crate::log::{LogPosition, SegmentPool};
 use crate::spill::{SpillTask, run_spill_tasks};
-use crate::storage::EventKind;
+use crate::storage::{EventKind, check_format_version};
 use crate::{Engine, LogSequence, OpenError, SpillDirectory, StorageEvent, WriteBuffer};
-
-/// Version of everything in a data directory, including the records that higher layers store; see `docs/internals/formats.md`.
-const FORMAT_VERSION: u32 = 9;
 
 /// Counts checkpoints, and survives restarts. Zero is the empty checkpoint of a new disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,6 +17,8 @@ pub struct CheckpointId(pub u64);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CheckpointMetadata {
+    /// The version of everything in the data directory, including the records that higher layers store.
+    pub format_version: u32,
     pub disk_identity: u64,
     pub id: CheckpointId,
     /// The last record that the checkpoint covers.
@@ -31,7 +30,7 @@ pub(crate) struct CheckpointMetadata {
 
 /// Returns whether both arguments are valid checkpoint metadata, and `metadata` is of an earlier checkpoint.
 pub fn is_earlier_checkpoint(metadata: &Bytes, other_metadata: &Bytes) -> bool {
-    let results = [metadata, other_metadata].map(|bytes| CheckpointMetadata::decode(bytes.clone()));
+    let results = [metadata, other_metadata].map(|bytes| CheckpointMetadata::decode(bytes.clone(), u32::MAX));
     matches!(results, [Ok(checkpoint), Ok(other)] if checkpoint.id < other.id)
 }
 
@@ -43,7 +42,7 @@ pub fn decode_format_version(metadata: &[u8]) -> Option<u32> {
 impl CheckpointMetadata {
     pub fn encode(&self) -> Vec<u8> {
         let LogPosition { file_number, offset, frame_number, checksum, sequence } = self.position;
-        let mut output = FORMAT_VERSION.to_le_bytes().to_vec();
+        let mut output = self.format_version.to_le_bytes().to_vec();
         let fields = [self.disk_identity, self.id.0, self.sequence.0];
         for field in fields.into_iter().chain([file_number, offset, frame_number, checksum, sequence.0]) {
             output.put_u64_le(field);
@@ -53,12 +52,7 @@ impl CheckpointMetadata {
         output
     }
 
-    /// Returns whether the valid metadata `encoded` has the version that this release writes.
-    pub fn has_current_format(encoded: &[u8]) -> bool {
-        decode_format_version(encoded) == Some(FORMAT_VERSION)
-    }
-
-    pub fn decode(mut input: Bytes) -> Result<Self, OpenError> {
+    pub fn decode(mut input: Bytes, latest_version: u32) -> Result<Self, OpenError> {
         let size_bytes = input.len();
         let create_error = || OpenError::Damaged(format!("checkpoint metadata of size_bytes={size_bytes} is invalid"));
         let mut checksum = input.split_off(size_bytes.checked_sub(8).ok_or_else(create_error)?);
@@ -66,11 +60,10 @@ impl CheckpointMetadata {
             return Err(create_error());
         }
         let format_version = input.try_get_u32_le().map_err(|_| create_error())?;
-        if format_version > FORMAT_VERSION {
-            return Err(OpenError::NewerFormat { format_version, supported_version: FORMAT_VERSION });
-        }
+        check_format_version(format_version, latest_version)?;
         let mut read_field = || input.try_get_u64_le().map_err(|_| create_error());
         Ok(Self {
+            format_version,
             disk_identity: read_field()?,
             id: CheckpointId(read_field()?),
             sequence: LogSequence(read_field()?),

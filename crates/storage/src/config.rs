@@ -26,6 +26,8 @@ pub struct StorageConfig {
     pub max_scan_step_work: usize,
     /// Free disk space below which the storage reports a full disk. At most an eighth of the disk is reserved.
     pub reserved_disk_bytes: u64,
+    /// A directory of a later format version is refused. Only tests of upgrades change it.
+    pub latest_format_version: u32,
 }
 
 impl StorageConfig {
@@ -43,6 +45,7 @@ impl StorageConfig {
             max_skipped_key_count: 256,
             max_scan_step_work: 8_192,
             reserved_disk_bytes: 256 * MIB + 3 * write_buffer_bytes,
+            latest_format_version: crate::LATEST_FORMAT_VERSION,
         }
     }
 

@@ -42,7 +42,8 @@ pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, c
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use spill::{SpillFile, SpillRead};
 pub use storage::{
-    DamageId, DamagedRange, ExportRead, Import, Opened, PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority,
-    Storage, StorageEvent, StorageHealth, StorageStatistics,
+    DamageId, DamagedRange, ExportRead, FormatVersions, Import, LATEST_FORMAT_VERSION, OLDEST_FORMAT_VERSION, Opened,
+    PrefetchJob, PrefetchTag, Recovery, ScanExtent, ScanPriority, Storage, StorageEvent, StorageHealth,
+    StorageStatistics,
 };
 pub use write_buffer::{SpaceBuffer, SpaceId, Visitor, WriteBuffer};

@@ -23,6 +23,7 @@ fn build_node_status(node: &NodeRecord, description: Option<&NodeDescription>) -
         is_gateway_only: node.is_gateway_only,
         degradation: description.and_then(|description| description.degradation),
         is_clock_unsynchronized: description.is_some_and(|description| description.is_clock_unsynchronized),
+        versions: description.map(|description| description.versions.clone()),
         leader_count: 0,
         replica_count: 0,
         leaf_count: 0,

@@ -70,6 +70,8 @@ pub enum AdminRequest {
     },
     /// Changes how long repairs wait for a node that is down. Answered by `Message`, which states all timeouts.
     SetRepairTimeouts(RepairTimeouts),
+    /// Ends an upgrade, after which earlier releases are refused. It needs an answer of every node. Answered by `Message`.
+    FinalizeUpgrade,
     /// Compares the checksums of each group's replicas. Answered by `ReplicaCheck`.
     CheckReplicas,
     /// Reads the wall clocks of up to three machines. Answered by `Time`.
@@ -256,6 +258,17 @@ pub struct IndexStatus {
     pub backlog_bytes: u64,
 }
 
+/// The release of a node, and the format version of its data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct NodeVersions {
+    /// As `coppice --version` prints it.
+    pub release: String,
+    /// The releases that lack this version refuse the node's data directory.
+    pub format_version: u32,
+    /// The version that the node gets when its upgrade is finalized.
+    pub latest_format_version: u32,
+}
+
 /// One node of a [`ClusterStatus`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs)]
@@ -278,6 +291,9 @@ pub struct NodeStatus {
     /// No time service has synchronized its wall clock, so time to live does not count that clock.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_clock_unsynchronized: bool,
+    /// Absent while the node does not answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub versions: Option<NodeVersions>,
     /// The data groups that it leads.
     pub leader_count: u32,
     /// The groups in which it is a voter, the controller included. It is 0 when a drain has finished.

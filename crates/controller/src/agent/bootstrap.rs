@@ -106,6 +106,10 @@ impl Bootstrap {
         }
     }
 
+    pub fn is_initiator(&self) -> bool {
+        self.is_initiator
+    }
+
     pub fn get_ping_delay(&self) -> Option<Duration> {
         let contact_count = self.contacts.len();
         (contact_count > MAX_UNDELAYED_CONTACT_COUNT).then(|| PING_DELAY_PER_CONTACT * contact_count as u32)

@@ -34,6 +34,8 @@ enum StoredCopy {
         removed_nodes: BTreeSet<NodeId>,
         state: DiskState,
     },
+    #[cfg(feature = "next-version")]
+    NextVersion(DiskState, MapDelta, BTreeSet<NodeId>),
 }
 
 /// A `Remove` query that is answered once its removal is durable.
@@ -77,6 +79,8 @@ impl MapCopy {
             // It can be an old copy that has led alone.
             StoredCopy::Version1 { map, removed_nodes } => (map, removed_nodes, DiskState::Active),
             StoredCopy::Version2 { map, removed_nodes, state } => (map, removed_nodes, state),
+            #[cfg(feature = "next-version")]
+            StoredCopy::NextVersion(state, map, removed_nodes) => (map, removed_nodes, state),
         };
         let mut copy =
             Self { removed_nodes, state, durable_state: state, durable_version: map.header.version, ..Self::default() };
@@ -342,7 +346,12 @@ impl Agent {
         copy.written_facts = facts;
         copy.next_write_at = now + WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
         copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
-        let stored = StoredCopy::Version2 { map, removed_nodes: copy.removed_nodes.clone(), state: copy.state };
+        let (removed_nodes, state) = (copy.removed_nodes.clone(), copy.state);
+        let stored = match self.format_version {
+            #[cfg(feature = "next-version")]
+            crate::next_version::NEXT_FORMAT_VERSION.. => StoredCopy::NextVersion(state, map, removed_nodes),
+            _ => StoredCopy::Version2 { map, removed_nodes, state },
+        };
         self.outputs.push(AgentOutput::Persist(encode(&stored)));
     }
 }

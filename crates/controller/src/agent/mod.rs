@@ -19,11 +19,12 @@ mod split_brain;
 mod stale_restore_guard;
 mod tasks;
 mod trust_disk;
+mod upgrade;
 
 pub(crate) use clocks::ClockReading;
 
 use crate::messages::{Answer, ControllerResponse, Envelope, NodeDescription, PeerMessage, Query};
-use crate::{AgentConfig, AgentOutput, LocalNode};
+use crate::{AgentConfig, AgentOutput, LocalNode, NodeVersions};
 use coppicedb_protocol::{
     CatalogResponse, ClusterMap, DecodeError, GroupResponse, GroupResult, MonotonicTime, NodeId, PeerAddress, decode,
     encode, is_same_process,
@@ -43,6 +44,9 @@ pub struct Agent {
     rng: fastrand::Rng,
     /// Differs between the starts of the node.
     process_nonce: u64,
+    /// The latest version whose formats the agent may write.
+    format_version: u32,
+    versions: NodeVersions,
     copy: map_copy::MapCopy,
     /// See [`Self::is_known_by_map`].
     known_node_ids: FxHashSet<NodeId>,
@@ -90,6 +94,8 @@ impl Agent {
             config,
             rng,
             process_nonce: seed,
+            format_version: 0,
+            versions: NodeVersions { release: env!("CARGO_PKG_VERSION").into(), ..NodeVersions::default() },
             copy: stored.unwrap_or_default(),
             known_node_ids: FxHashSet::default(),
             has_replicas: has_controller_replica,
@@ -338,6 +344,7 @@ impl Agent {
                 .or_else(|| is_old_copy.then(|| "it is a copy from before the cluster grew".into())),
             awaited_known_nodes: self.list_awaited_known_nodes(now),
             degradation: self.config.node.degradation,
+            versions: self.versions.clone(),
         })
     }
 }

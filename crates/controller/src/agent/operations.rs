@@ -6,6 +6,7 @@ use super::clocks::ClockReadings;
 use super::group_recovery::RecoveryRun;
 use super::tasks::{Reply, Target};
 use super::trust_disk::DiskTrust;
+use super::upgrade::Finalization;
 use crate::admin::inspection::{Collector, InspectionPurpose};
 use crate::admin::processes::{combine_shards, iterate_shards};
 use crate::admin::removal::{count_dependent_groups, describe_removal, is_awaited, is_awaited_without_replica};
@@ -69,6 +70,7 @@ pub(super) enum Operation {
     AwaitChecksums(ChecksumRun),
     ReadClocks(ClockReadings),
     TrustDisk(DiskTrust),
+    FinalizeUpgrade(Finalization),
     RecoverGroups(Box<RecoveryRun>),
 }
 
@@ -89,6 +91,7 @@ impl Operation {
                 Self::Status(descriptions)
                 | Self::Probe { descriptions, .. }
                 | Self::CompareChecksums(_, descriptions)
+                | Self::FinalizeUpgrade(Finalization { descriptions: Some(descriptions), .. })
                 | Self::TrustDisk(DiskTrust { descriptions: Some(descriptions), .. }),
                 _,
                 Reply::Node(Answer::Description(description)),
@@ -354,6 +357,7 @@ impl Agent {
             AdminRequest::RemoveNode { node_id } => {
                 self.start_probe(node_id, now + 2 * get_down_timeout(self.get_map()))
             }
+            AdminRequest::FinalizeUpgrade => self.start_finalization(now),
             AdminRequest::TrustDisk { node_id } => self.start_disk_trust(now, node_id),
             AdminRequest::RecoverGroups { group_ids, accepts_data_loss } => {
                 self.advance_recovery(now, RecoveryRun::new(now, group_ids, accepts_data_loss))
@@ -373,7 +377,7 @@ impl Agent {
                 .unwrap_or(Step::Wait(Operation::AwaitReplication { deadline: now + INIT_TIMEOUT }, now))),
             Operation::AwaitReplication { .. } if self.get_health(now).is_fully_replicated => {
                 let map = self.get_map();
-                confirm_change(format!(
+                self.finish_init(format!(
                     "bootstrapped cluster {:x} with {} nodes",
                     map.cluster_id,
                     map.count_processes()
@@ -444,6 +448,7 @@ impl Agent {
                 })
             }
             Operation::RecoverGroups(run) => self.advance_recovery(now, run),
+            Operation::FinalizeUpgrade(finalization) => self.advance_finalization(now, finalization),
             Operation::TrustDisk(trust) => self.advance_disk_trust(now, trust),
             Operation::ReadClocks(readings) => Ok(Step::Done(AdminResponse::Time(self.agree_on_time(now, readings)?))),
             Operation::AwaitChecksums(mut run) => {

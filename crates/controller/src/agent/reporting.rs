@@ -160,7 +160,12 @@ impl Agent {
                 groups: groups.clone(),
                 removed_nodes: self.copy.removed_nodes.iter().copied().collect(),
             };
-            self.reporting.report_call = Some(self.request_update(&ControllerRequest::Report(report)));
+            let create_request: fn(_) -> _ = match self.format_version {
+                #[cfg(feature = "next-version")]
+                crate::next_version::NEXT_FORMAT_VERSION.. => ControllerRequest::NextVersionReport,
+                _ => ControllerRequest::Report,
+            };
+            self.reporting.report_call = Some(self.request_update(&create_request(report)));
             if now - self.reporting.reported_at < self.reporting.report_interval {
                 self.reporting.next_early_report_at = now + get_extra_report_interval(self.get_map().nodes.len());
             }

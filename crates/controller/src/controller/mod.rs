@@ -23,7 +23,7 @@ use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     GroupError, GroupId, GroupLeader, GroupRecord, GroupRequest, GroupResponse, GroupResult, LeaderContext,
-    LeaderOutput, MapPosition, MonotonicTime, NodeId, RequestId, Term, decode, encode,
+    LeaderOutput, MapPosition, MonotonicTime, NodeId, RequestId, Term, encode,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
@@ -221,7 +221,7 @@ impl GroupLeader for Controller {
             return context.reply_now(request_id, Err(GroupError::Expired));
         }
         let request = match request {
-            GroupRequest::Internal(bytes) => decode(&bytes).ok(),
+            GroupRequest::Internal(bytes) => ControllerRequest::from_bytes(&bytes),
             GroupRequest::Archive(request) => {
                 self.execute_archive_request(context, request_id, *request);
                 return self.answer_watches(context);
@@ -275,6 +275,8 @@ impl GroupLeader for Controller {
                 reply_confirmed(context, request_id, &ControllerResponse::RepairTimeouts(result));
                 self.answer_watches(context);
             }
+            #[cfg(feature = "next-version")]
+            Some(ControllerRequest::NextVersionReport(_)) => unreachable!("from_bytes converts it"),
             None => {
                 let message = format!("group_id={} is the controller and hosts no partitions", GroupId::CONTROLLER);
                 context.reply_now(request_id, Ok(GroupResponse::Command(Err(message))));

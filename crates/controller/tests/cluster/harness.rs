@@ -486,7 +486,7 @@ impl Cluster {
                 AgentOutput::Call { call_id, group_id, request, .. } => {
                     self.queue_call(index, call_id, group_id, request)
                 }
-                AgentOutput::PublishMap(_) => {}
+                AgentOutput::PublishMap(_) | AgentOutput::RaiseFormatVersion(_) => {}
                 AgentOutput::Persist(record) => assert!(self.nodes[index].unsynced.replace(record).is_none()),
                 AgentOutput::CreateGroup(group_id) => {
                     let group = Group { voters: vec![node_id], ..Group::default() };

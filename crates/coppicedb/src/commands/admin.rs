@@ -96,6 +96,9 @@ pub enum AdminCommand {
         #[arg(long, env = "COPPICE_ZONE_OUTAGE_TIMEOUT", value_name = "SECONDS")]
         zone_outage_timeout: Option<u32>,
     },
+    /// End an upgrade once every node runs the new release; a rollback is then no longer possible
+    #[command(after_help = "Example:\n  coppice admin finalize-upgrade")]
+    FinalizeUpgrade,
     /// Compare the checksums of each group's replicas; exits with 1 unless all are equal
     #[command(after_help = "Example:\n  coppice admin check-replicas --json")]
     CheckReplicas,
@@ -155,6 +158,7 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         AdminCommand::DrainNode { node_id, cancel: false } => AdminRequest::DrainNode { node_id: NodeId(node_id) },
         AdminCommand::DrainNode { node_id, cancel: true } => AdminRequest::CancelDrain { node_id: NodeId(node_id) },
         AdminCommand::RemoveNode { node_id } => AdminRequest::RemoveNode { node_id: NodeId(node_id) },
+        AdminCommand::FinalizeUpgrade => AdminRequest::FinalizeUpgrade,
         AdminCommand::TrustDisk { node_id } => AdminRequest::TrustDisk { node_id: NodeId(node_id) },
         AdminCommand::RecoverGroup { group_ids, accept_data_loss } => {
             let group_ids = group_ids.into_iter().map(GroupId).collect();

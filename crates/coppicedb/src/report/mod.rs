@@ -4,6 +4,7 @@ mod backup;
 mod group_recovery;
 mod streams;
 mod tree;
+mod versions;
 
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
@@ -162,6 +163,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
     });
     text += &format_table(header, rows);
     text += "\n";
+    text += &versions::format_versions(&status.nodes);
     text += &format_indexes(&status.indexes);
     text += &streams::format_streams(status);
     text += &format_unhealthy_groups(status);

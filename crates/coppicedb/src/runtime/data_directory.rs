@@ -55,7 +55,11 @@ pub fn open_storage(
     let recover_disk = |disk| {
         Storage::open_with_truncation(
             disk,
-            StorageConfig::from_memory_budget(memory_bytes),
+            StorageConfig {
+                #[cfg(feature = "next-version")]
+                latest_format_version: coppicedb_controller::next_version::NEXT_FORMAT_VERSION,
+                ..StorageConfig::from_memory_budget(memory_bytes)
+            },
             summarize_truncated_records,
         )
     };

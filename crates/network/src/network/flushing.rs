@@ -64,6 +64,8 @@ impl Network {
     /// Appends the frames that are due to `frames`. `clock` must cover every timestamp in their messages.
     pub fn flush_frames(&mut self, clock: Timestamp, frames: &mut Vec<(PeerAddress, Vec<u8>)>) {
         let header = Header {
+            format_version: self.format_version,
+            latest_format_version: self.latest_format_version,
             cluster_id: self.map.cluster_id,
             sender: self.node_id,
             receiver: NodeId::default(),
@@ -255,7 +257,8 @@ mod tests {
         network.links.flush_delays.set_delay(receiver, Duration::from_millis(200), network.now);
         let mut frame = vec![0; HEADER_BYTES];
         encode_into(&Envelope::Payload(message), &mut frame);
-        Header { sender: origin, receiver, ..Header::default() }.write_to(&mut frame);
+        Header { format_version: crate::FIRST_HEADER_VERSION, sender: origin, receiver, ..Header::default() }
+            .write_to(&mut frame);
         network.forward_frame::<TestMessage>(origin, RelayPurpose::Detour, frame.into());
         let mut frames = Vec::new();
         network.flush_frames(Timestamp::default(), &mut frames);

@@ -10,7 +10,7 @@ mod receiving;
 pub use receiving::{Received, ReceivedHeader};
 
 use crate::batching::{Batching, TransitBaseline};
-use crate::frame::{Deadline, Envelope, HEADER_BYTES, LinkMessage};
+use crate::frame::{Deadline, Envelope, FIRST_HEADER_VERSION, HEADER_BYTES, LinkMessage};
 use crate::grid::Grid;
 use crate::links::{Detour, Links};
 use crate::{BatchingConfig, Payload, PeerCounters, RelayPurpose, TrafficClass};
@@ -129,6 +129,8 @@ impl Peer {
 pub struct Network {
     node_id: NodeId,
     incarnation: u64,
+    format_version: u8,
+    latest_format_version: u8,
     map: Arc<ClusterMap>,
     /// The processes in `map`. Their shards share connections, so this decides how frames are batched.
     process_count: usize,
@@ -154,6 +156,12 @@ pub struct Network {
 }
 
 impl Network {
+    /// Sets the format version of the node's directory, and the latest one that its release supports.
+    pub fn set_format_versions(&mut self, active: u32, latest: u32) {
+        [self.format_version, self.latest_format_version] =
+            [active, latest].map(|version| version.try_into().expect("a format version is below 256"));
+    }
+
     /// Creates a network without peers. `incarnation` must be random for each process.
     pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig) -> Self {
         Self {
@@ -161,6 +169,8 @@ impl Network {
             grid: Grid::default(),
             node_id,
             incarnation,
+            format_version: FIRST_HEADER_VERSION,
+            latest_format_version: FIRST_HEADER_VERSION,
             map: Arc::default(),
             process_count: 0,
             current_origin: None,

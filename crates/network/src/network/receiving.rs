@@ -61,13 +61,24 @@ impl Network {
         inputs: &mut Vec<I>,
     ) {
         let input_count = inputs.len();
-        if decode_nested_frames(from, frame, None, inputs).is_none() {
+        if decode_nested_frames(from, frame, None, self.latest_format_version, inputs).is_none() {
             inputs.truncate(input_count);
             self.counters.malformed_frame_count += 1;
             if self.counters.malformed_frame_count.is_power_of_two() {
-                let size_bytes = frame.len();
-                let format_version = frame.first();
-                tracing::warn!(from = &**from, size_bytes, format_version, "dropping a malformed frame");
+                self.log_dropped_frame(from, frame);
+            }
+        }
+    }
+
+    fn log_dropped_frame(&self, from: &str, frame: &[u8]) {
+        match frame.first() {
+            Some(&format_version) if format_version > self.latest_format_version => tracing::error!(
+                "the node at {from} has format_version={format_version}, and this release supports up to {}; its \
+                 cluster's upgrade is finalized, so restart this node with the newer release",
+                self.latest_format_version
+            ),
+            format_version => {
+                tracing::warn!(from, size_bytes = frame.len(), format_version, "dropping a malformed frame");
             }
         }
     }
@@ -78,6 +89,10 @@ impl Network {
         let node_id = header.sender;
         self.current_origin = None;
         if header.cluster_id == 0 || header.cluster_id != self.map.cluster_id || node_id == self.node_id {
+            return Sender::Foreign;
+        }
+        // It drops every reply, so it must not pass for a node that is up.
+        if header.latest_format_version < self.format_version {
             return Sender::Foreign;
         }
         self.links.observe_frame(node_id, relay.map(|relay| relay.purpose));
@@ -174,14 +189,15 @@ impl Network {
 }
 
 /// Appends the parts of `frame`, and after them those of the frames that it forwards. Returns `None` if any of them is
-/// malformed.
+/// malformed, or has a format version above `latest_version`.
 fn decode_nested_frames<M: DeserializeOwned, I: From<Received<M>>>(
     from: &PeerAddress,
     frame: &[u8],
     relay: Option<Relay>,
+    latest_version: u8,
     inputs: &mut Vec<I>,
 ) -> Option<()> {
-    let (header, messages) = Header::read_from(frame)?;
+    let (header, messages) = Header::read_from(frame).filter(|(header, _)| header.format_version <= latest_version)?;
     inputs.push(Received::Header(ReceivedHeader { address: from.clone(), header, relay }).into());
     let may_contain = |purpose| relay.is_none_or(|relay| relay.purpose.can_carry(purpose));
     let mut forwarded_frames = Vec::new();
@@ -193,7 +209,7 @@ fn decode_nested_frames<M: DeserializeOwned, I: From<Received<M>>>(
         Envelope::Payload(message) => inputs.push(Received::Payload(message).into()),
     };
     decode_messages(messages, append_message).ok()?;
-    forwarded_frames
-        .into_iter()
-        .try_for_each(|(origin, frame, relay)| decode_nested_frames(&origin, &frame, Some(relay), inputs))
+    forwarded_frames.into_iter().try_for_each(|(origin, frame, relay)| {
+        decode_nested_frames(&origin, &frame, Some(relay), latest_version, inputs)
+    })
 }

@@ -236,7 +236,6 @@ fn test_check_replicas_succeeds_after_a_node_misses_a_query() {
 
 #[test]
 fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
-    const HEADER_BYTES: usize = 73;
     let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 71, |_, _| {});
     // Neither node sends requests to the other, whose lost replies would reveal the failure.
     let mut nodes = cluster.iterate_nodes().map(|(index, node)| (index, node.get_replica_host().list_groups()));
@@ -249,7 +248,7 @@ fn test_query_takes_a_detour_although_the_unreachable_peer_sends_frames() {
     cluster.blocked_links.insert((peer, sender));
     let token = cluster.submit_admin_request(sender, AdminRequest::Status);
     cluster.wait_until(|cluster| !cluster.queued_frames.is_empty());
-    let empty_frame = cluster.queued_frames[0].2[..HEADER_BYTES].to_vec();
+    let empty_frame = cluster.queued_frames[0].2[..coppicedb_network::HEADER_BYTES].to_vec();
     cluster.heal_network();
     cluster.wait_for_admin_response(token).unwrap();
 

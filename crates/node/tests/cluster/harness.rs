@@ -49,6 +49,8 @@ pub struct Cluster {
     pub allows_unknown_addresses: bool,
     pub failures: Vec<(usize, NodeError)>,
     pub configs: Vec<NodeConfig>,
+    /// The latest format version of each node that starts with another release.
+    pub latest_versions: BTreeMap<usize, u32>,
     processes: Vec<Option<Process>>,
     /// When each receiver's link has carried all frames so far.
     link_idle_times: BTreeMap<usize, MonotonicTime>,
@@ -91,6 +93,7 @@ impl Cluster {
             has_correct_clocks: false,
             allows_unknown_addresses: false,
             failures: Vec::new(),
+            latest_versions: BTreeMap::new(),
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
             link_idle_times: BTreeMap::new(),
@@ -104,7 +107,11 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
-        let storage_config = StorageConfig { segment_bytes: 256 << 10, ..StorageConfig::from_memory_budget(32 << 20) };
+        let storage_config = StorageConfig {
+            segment_bytes: 256 << 10,
+            latest_format_version: self.latest_versions.get(&index).copied().unwrap_or(LATEST_FORMAT_VERSION),
+            ..StorageConfig::from_memory_budget(32 << 20)
+        };
         let Opened { storage, log_worker, checkpoint_worker, recovery } =
             Storage::open(self.disks[index].create_disk(), storage_config).unwrap();
         let config = self.configs[index].clone();

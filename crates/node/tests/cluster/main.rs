@@ -25,6 +25,7 @@ mod reboots;
 mod rollbacks;
 mod salvage;
 mod salvage_reports;
+mod upgrades;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction, Item, WriteKind};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use coppicedb_node::{Node, NodeConfig, Shard, ShardConfig, combine_restart_checks, summarize_truncated_records};
 use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, format_shard_address, parse_shard_address};
-use coppicedb_storage::{OpenError, Opened, Storage};
+use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use coppicedb_store::memory::StoreDiskImage;
 
 use super::process::{Process, ShardThread};
@@ -210,7 +210,8 @@ impl World {
         let mut storages = Vec::new();
         for shard_index in 0..machine.shard_count.max(machine.disk.count_stored_shards() as u8) {
             let disk = self.machines[index].disk.get_disk(shard_index.into());
-            let config = &self.profile.storage;
+            let latest_format_version = self.upgrade.get_latest_version(index);
+            let config = StorageConfig { latest_format_version, ..self.profile.storage.clone() };
             let mut result = disk.open_disk().and_then(|disk| Storage::open(disk, config.clone()));
             if self.machines[index].may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
                 let open_storage =
@@ -221,6 +222,11 @@ impl World {
             match result {
                 Ok(opened) => storages.push(opened),
                 Err(OpenError::Io(_)) if self.now <= self.machines[index].disk_full_until => {
+                    self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
+                    return None;
+                }
+                Err(OpenError::NewerFormat { .. }) => {
+                    self.handle_newer_format(index);
                     self.schedule_event(self.now + RESTART_DELAY, Event::StartProcess(index));
                     return None;
                 }
@@ -250,6 +256,7 @@ impl World {
             let shard = Shard::open(config, node_config, storage, recovery, MonotonicTime(0), unix_time, seed)
                 .inspect_err(|error| self.handle_fatal_error(Endpoint { machine, shard_index: index }, error))
                 .ok()?;
+            self.check_opened_version(shard.get_node(), is_current);
             let node_id = shard.get_node().get_node_id();
             tracing::info!(%node_id, ?config, is_current, "shard started");
             shard_ids.insert(index, node_id);

@@ -38,7 +38,7 @@ type ProcessId = u64;
 /// One shard of a machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Endpoint {
-    machine: MachineIndex,
+    pub machine: MachineIndex,
     shard_index: u8,
 }
 
@@ -57,6 +57,7 @@ pub(crate) struct World {
     pub machines: Vec<Machine>,
     pub network: Network,
     pub fault_phase_end: Duration,
+    pub upgrade: crate::upgrades::Upgrade,
     /// Added to the wall clock of each process that starts.
     pub wall_clock_lead: Duration,
     /// The periods in which a monotonic clock stands still. Each can make a deadline pass that much later.
@@ -86,6 +87,7 @@ impl World {
             machines: Vec::new(),
             network: Network::new(profile.machine_count.max(MAX_MACHINE_COUNT) + profile.gateway_only_count),
             fault_phase_end: Duration::MAX,
+            upgrade: Default::default(),
             wall_clock_lead: Duration::ZERO,
             freezes: Vec::new(),
             lost_node_ids: BTreeSet::new(),

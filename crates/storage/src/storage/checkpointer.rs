@@ -95,6 +95,7 @@ impl Checkpointer {
     /// Starts a checkpoint that covers the records up to `sequence`, unless one is running.
     pub fn begin_checkpoint(
         &mut self,
+        format_version: u32,
         sequence: LogSequence,
         position: LogPosition,
         state: Bytes,
@@ -103,7 +104,8 @@ impl Checkpointer {
             return None;
         }
         let id = CheckpointId(self.written_id.0 + 1);
-        self.running = Some(CheckpointMetadata { disk_identity: self.disk_identity, id, sequence, position, state });
+        let disk_identity = self.disk_identity;
+        self.running = Some(CheckpointMetadata { format_version, disk_identity, id, sequence, position, state });
         self.backlog = CheckpointBacklog::default();
         Some(id)
     }

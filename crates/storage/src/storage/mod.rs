@@ -8,6 +8,7 @@ mod access;
 mod checkpointer;
 mod copies;
 mod damage;
+mod format_version;
 mod health;
 mod log_writer;
 mod maintenance;
@@ -23,6 +24,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use copies::{ExportRead, Import};
 pub use damage::{DamageId, DamagedRange};
+pub(crate) use format_version::check_format_version;
+pub use format_version::{FormatVersions, LATEST_FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 pub use health::{StorageHealth, StorageStatistics};
 pub use open::{Opened, Recovery};
 pub use prefetch::{PrefetchJob, PrefetchTag, ScanExtent, ScanPriority};
@@ -70,6 +73,7 @@ pub(crate) enum EventKind {
 /// and checks [`Self::get_failure`] before it sends any output. It calls [`Self::handle_tick`] about every 100 ms.
 pub struct Storage {
     config: StorageConfig,
+    format: format_version::DirectoryFormat,
     engine: Arc<dyn Engine>,
     pool: Arc<SegmentPool>,
     layers: Layers,
@@ -154,7 +158,8 @@ impl Storage {
     /// still needs of earlier records into the store or into `state`.
     pub fn begin_checkpoint(&mut self, state: Bytes) -> Option<CheckpointId> {
         let position = self.log_writer.get_progress().position;
-        let id = self.checkpointer.begin_checkpoint(self.get_appended_sequence(), position, state)?;
+        let id =
+            self.checkpointer.begin_checkpoint(self.format.version, self.get_appended_sequence(), position, state)?;
         self.maintenance.get_spill_queue().set_barrier();
         self.layers.frozen = mem::take(&mut self.layers.active);
         Some(id)

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::format_version::{DirectoryFormat, OLDEST_FORMAT_VERSION, check_format_version, take_format_version};
 use super::{Checkpointer, LogWriter, Maintenance, MemoryBudget};
 use crate::cache::ItemCache;
 use crate::checkpoint::CheckpointMetadata;
@@ -26,7 +27,7 @@ type Summarize = fn(&[Bytes]) -> Vec<Bytes>;
 pub struct Recovery {
     /// The state passed to the last checkpoint that completed, or `None` if none did. The store is as of that one.
     pub checkpoint_state: Option<Bytes>,
-    /// The records appended after that checkpoint began, in order. The last has [`Storage::get_synced_sequence`].
+    /// The records appended after that checkpoint began, in order.
     pub records: Vec<Bytes>,
     /// Whether the disk provably holds everything that it ever reported durable. If not, which includes a new disk,
     /// the caller appends its rejoin records and then calls [`Storage::enable_marker`].
@@ -61,18 +62,19 @@ impl Storage {
         let Disk { file_system, engine, spill_directory, marker } = disk;
         let files = file_system.list_files().and_then(|files| file_system.sync_directory().map(|()| files));
         let files = BTreeMap::from_iter(files.map_err(|error| StorageError::from_io("cannot list the log", &error))?);
-        let checkpoint = match engine.read_metadata()? {
-            Some(metadata) => {
-                let checkpoint = CheckpointMetadata::decode(metadata.clone())?;
-                // Log records have no version, so an older release must refuse the disk before the first new one.
-                if !CheckpointMetadata::has_current_format(&metadata) {
-                    engine.replace_metadata(&checkpoint.encode())?;
-                }
-                checkpoint
+        let raise_stored_version = |checkpoint: &mut CheckpointMetadata, version| {
+            check_format_version(version, config.latest_format_version)?;
+            if version > checkpoint.format_version {
+                checkpoint.format_version = version;
+                engine.replace_metadata(&checkpoint.encode())?;
             }
+            Ok::<_, OpenError>(())
+        };
+        let mut checkpoint = match engine.read_metadata()? {
+            Some(metadata) => CheckpointMetadata::decode(metadata, config.latest_format_version)?,
             None if files.is_empty() => {
-                let checkpoint =
-                    CheckpointMetadata { disk_identity: file_system.generate_nonce(), ..Default::default() };
+                let (format_version, disk_identity) = (OLDEST_FORMAT_VERSION, file_system.generate_nonce());
+                let checkpoint = CheckpointMetadata { format_version, disk_identity, ..Default::default() };
                 engine.write_checkpoint(&WriteBuffer::default(), &checkpoint.encode())?;
                 checkpoint
             }
@@ -81,14 +83,18 @@ impl Storage {
                 return Err(OpenError::Damaged(message));
             }
         };
+        // The releases before version 9 know no record of a version, so they must find it in the metadata.
+        raise_stored_version(&mut checkpoint, OLDEST_FORMAT_VERSION)?;
         let disk_identity = checkpoint.disk_identity;
         let usage = file_system.get_usage().map_err(|error| StorageError::from_io("statvfs", &error))?;
-        let config = config.limit_to_volume(usage.total_bytes);
+        let config = config.clone().limit_to_volume(usage.total_bytes);
         let pool = Arc::new(SegmentPool::new(file_system, &config));
         let mut marker = RestartMarker { store: marker, disk_identity };
         let marked_frame = marker.read_marked_frame()?;
         let position_file = PositionFile::open(&*pool.file_system, disk_identity)?;
         let mut log = recover_log(&pool, files, &checkpoint, marked_frame, position_file.get_next_frame_number())?;
+        let later_version = log.damage.as_mut().map_or(0, |damage| take_format_version(&mut damage.later_records));
+        raise_stored_version(&mut checkpoint, take_format_version(&mut log.records).max(later_version))?;
         let is_truncated = log.damage.is_some();
         let summary = match (log.damage, summarize) {
             (None, _) => Vec::new(),
@@ -142,6 +148,7 @@ impl Storage {
             maintenance: Maintenance::new(spill_files.unwrap_or_default()),
             memory_budget: MemoryBudget::new(&config),
             config,
+            format: DirectoryFormat::new(checkpoint.format_version),
             engine,
             pool,
             disk_usage: Default::default(),

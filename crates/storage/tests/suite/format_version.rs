@@ -1,6 +1,6 @@
-//! The layout of the log never changes within a format version.
+//! The format version of a directory: its log has one layout, and releases that lack it refuse the directory.
 
-use coppicedb_storage::{BLOCK_BYTES, Engine, FileSystem};
+use coppicedb_storage::{BLOCK_BYTES, Engine, FileSystem, LATEST_FORMAT_VERSION, OpenError};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::*;
@@ -33,5 +33,39 @@ fn test_log_has_the_layout_of_its_format_version() {
     let (min_version, expected_digest) = LOG_LAYOUT;
     assert!(version >= min_version, "version={version} is below min_version={min_version}");
     let digest = hash_log_files(&*disk.create_disk().file_system);
-    assert_eq!(digest, expected_digest, "the log's layout has changed: raise FORMAT_VERSION, and update LOG_LAYOUT");
+    assert_eq!(
+        digest, expected_digest,
+        "the log's layout has changed: raise LATEST_FORMAT_VERSION, and update LOG_LAYOUT"
+    );
+}
+
+fn open_as_next_release(disk: &MemoryDisk) -> Opened {
+    let config = StorageConfig { latest_format_version: LATEST_FORMAT_VERSION + 1, ..create_config() };
+    Storage::open(disk.create_disk(), config).unwrap()
+}
+
+#[test]
+fn test_raised_version_is_refused_as_soon_as_its_record_is_synced() {
+    let (disk, next_version) = (MemoryDisk::new(1), LATEST_FORMAT_VERSION + 1);
+    let is_refused = || {
+        let result = Storage::open(disk.create_disk(), create_config());
+        matches!(result, Err(OpenError::NewerFormat { format_version, .. }) if format_version == next_version)
+    };
+    sync_record(&mut open_as_next_release(&disk), b"earlier");
+    assert!(!is_refused());
+
+    let mut opened = open_as_next_release(&disk);
+    assert!(opened.storage.raise_format_version(next_version) && !opened.storage.raise_format_version(next_version));
+    assert_eq!(opened.storage.get_format_versions().durable, LATEST_FORMAT_VERSION);
+    sync_record(&mut opened, b"later");
+    assert_eq!(opened.storage.get_format_versions().durable, next_version);
+    drop(opened);
+    assert!(is_refused());
+
+    let mut opened = open_as_next_release(&disk);
+    assert_eq!(opened.recovery.records, [&b"earlier"[..], b"later"]);
+    opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.run_jobs();
+    drop(opened);
+    assert!(is_refused());
 }
