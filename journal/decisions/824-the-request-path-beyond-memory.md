@@ -70,7 +70,7 @@ A run on an idle one is still needed, and it should include 7d50ad21.
 
 ## The rate in limit at ten times the memory
 
-`rate_in_limit.py` ran alternately on 7d50ad21 and dee96d31, with 512 MiB of memory and 5,120 MiB of data, on a 32-core AMD EPYC virtual machine. Rates are requests/s for each core.
+`rate_in_limit.py` ran alternately on 7d50ad21 and dee96d31, with 512 MiB of memory and 5,120 MiB of data, on a 32-core AMD EPYC virtual machine. Rates are item writes/s for each server core.
 
 | Commit | Rate in limit | Closed-loop peak |
 | --- | --- | --- |
