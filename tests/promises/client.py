@@ -3,8 +3,8 @@
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
 has exited and every fault has ended. Then run `restored` after each `coppice restore --time T --table-suffix -T`.
 `probe` records nothing, and fails unless every endpoint serves all its calls for --duration. `expiry` records nothing
-either, and checks time to live with items that live for --duration. `indexes` runs beside `load`, and checks
-secondary indexes by itself.
+either, and checks time to live with items that live for --duration. `indexes` and `streams` run beside `load`,
+and check secondary indexes and streams by themselves.
 """
 
 import argparse
@@ -32,6 +32,7 @@ from record import (
     get_table_name,
 )
 from sdk import Endpoints, Sdk, Signer, VectorClock
+from streams import SHORT_RETENTION_SECONDS, StreamCheck, build_streamed_table
 from workload import SharedState, Worker, build_table_definition, encode_key
 
 FINAL_TIMEOUT_SECONDS = 60
@@ -54,6 +55,11 @@ def create_tables(sdk: Sdk, table: str) -> None:
     create_table(sdk, table, {"size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100})
     require_success(sdk, "CreateTable", build_indexed_table(f"{table}-indexed"))
     require_success(sdk, "set_limits", {"table": f"{table}-indexed", "size_bytes": 1024, "write_rate": 5})
+    for name in (f"{table}-streamed", f"{table}-streamed-trimmed"):
+        require_success(sdk, "CreateTable", build_streamed_table(name))
+        require_success(sdk, "set_limits", {"table": name, "size_bytes": 16 * 1024, "write_rate": 5})
+    options = {"retention_seconds": SHORT_RETENTION_SECONDS}
+    require_success(sdk, "set_stream", {"table": f"{table}-streamed-trimmed", "options": options})
     large_table = get_table_name(table, LARGE_HASH_KEY)
     create_table(sdk, large_table, dict.fromkeys(("size_bytes", "write_rate", "read_rate"), 100_000_000))
     for start in range(0, PADDING_ITEM_COUNT, MAX_BATCH_SIZE):
@@ -177,7 +183,9 @@ def parse_address(text: str) -> tuple[str, int]:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("command", choices=["create", "load", "probe", "expiry", "indexes", "final", "restored"])
+    parser.add_argument(
+        "command", choices=["create", "load", "probe", "expiry", "indexes", "streams", "final", "restored"]
+    )
     parser.add_argument("--endpoints", required=True, help="comma-separated URLs, all http:// or all https://")
     parser.add_argument("--credentials-file", required=True, type=Path)
     parser.add_argument("--output-directory", required=True, type=Path, help="receives NAME.jsonl.gz")
@@ -219,6 +227,10 @@ def run_client() -> None:
         return
     if arguments.command == "indexes":
         IndexCheck(indexed_table, create_stop_event(arguments.duration)).run_until_stopped(create_unrecorded_sdk)
+        return
+    if arguments.command == "streams":
+        stop_event = create_stop_event(arguments.duration)
+        StreamCheck(f"{arguments.table}-streamed", stop_event).run_until_stopped(create_unrecorded_sdk)
         return
     # Each thread keeps a connection to each endpoint.
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -353,7 +353,7 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace,
             clock_flags += [f"--clock-listen={own_address}"]
             load_flags = [f"--name={name}", f"--seed={arguments.seed}", *CLIENT_FLAGS[name]]
             processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
-        processes.append(subprocess.Popen([*client, "indexes", f"--seed={arguments.seed}"]))
+        processes += [subprocess.Popen([*client, name, f"--seed={arguments.seed}"]) for name in ("indexes", "streams")]
         faults = create_faults(cluster, directory, client, random.Random(arguments.seed))
         faults.inject_all(arguments.mount_disks)
         time.sleep(1)

@@ -22,6 +22,7 @@ from record import Attempt, Call, Json
 CONNECT_TIMEOUT_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 11.0
 CLOCK_INTERVAL_SECONDS = 0.01
+STREAM_OPERATIONS = ("DescribeStream", "GetShardIterator", "GetRecords")
 HEADER_FORMAT_WEIGHTS = {"standard": 6, "java": 1, "android": 1, "unnumbered": 2}
 # These SDKs resend a request unchanged when its connection closes.
 RESENDING_USER_AGENTS = ["aws-sdk-dotnet-coreclr/4.0.9", "aws-sdk-cpp/1.11.500"]
@@ -187,13 +188,14 @@ class Sdk:
 
     def send_attempt(self, operation: str, attempt: Attempt, is_abandoned: bool) -> None:
         path = f"/admin/{operation}" if operation.islower() else "/"
+        service = "DynamoDBStreams" if operation in STREAM_OPERATIONS else "DynamoDB"
         body = json.dumps(attempt.request).encode()
         headers = {
             **attempt.headers,
             **self.extra_headers,
             "host": attempt.endpoint,
             "content-type": "application/x-amz-json-1.0",
-            "x-amz-target": f"DynamoDB_20120810.{operation}",
+            "x-amz-target": f"{service}_20120810.{operation}",
         }
         connection = self.connections.pop(attempt.endpoint, None)
         try:
