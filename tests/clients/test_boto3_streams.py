@@ -273,3 +273,30 @@ def test_trimming_frees_space_and_fails_only_readers_that_miss_a_record(
         assert is_trimmed(iterator) == bool(shards[shard_id])
     cluster.query_json("admin", "set-stream", table_name, "--retention", "1s")
     wait_until(lambda: not streams.list_streams(TableName=table_name)["Streams"], "the disabled stream is deleted")
+
+
+def test_child_shard_keeps_its_first_records_while_its_parent_can_be_read(
+    client: Any, cluster: Cluster, streams: Any, table_name: str, stream_arn: str
+) -> None:
+    def list_shards() -> list[JsonObject]:
+        return list(describe_stream(streams, stream_arn)["Shards"])
+
+    def count_records(shard: JsonObject) -> int:
+        parameters = {"StreamArn": stream_arn, "ShardId": shard["ShardId"], "ShardIteratorType": "TRIM_HORIZON"}
+        response = streams.get_shard_iterator(**parameters)
+        return len(streams.get_records(ShardIterator=response["ShardIterator"])["Records"])
+
+    cluster.query_json("admin", "set-stream", table_name, "--shards", "8")
+    wait_until(lambda: len(list_shards()) == 4 + 8, "the stream is resharded")
+    children = list_shards()[4:]
+    client.put_item(TableName=table_name, Item=build_item("a", 1))
+
+    def has_record() -> bool:
+        return any(map(count_records, children))
+
+    wait_until(has_record, "the record is visible")
+    # Both generations get samples that are older than the new retention, so that one pass can expire both.
+    time.sleep(6)
+    cluster.query_json("admin", "set-stream", table_name, "--retention", "1s")
+    wait_until(lambda: not has_record(), "the record expires")
+    assert list_shards() == children

@@ -77,12 +77,13 @@ impl<H: FeedHost> Retention<'_, H> {
     async fn trim_records(&self) {
         // No record up to this sequence is left, so a pass need not step over their deletions.
         let mut trimmed = Timestamp::default();
+        let mut is_oldest = self.feed.definition.parent_id.is_none();
         loop {
             let feed = self.host.get_map().feeds.get_feed(self.table.feed_id).cloned();
             let retention = Duration::from_secs(feed.map_or(0, |feed| feed.retention_seconds));
             let interval = (retention / PASS_INTERVAL_DIVISOR).min(MAX_PASS_INTERVAL);
             self.wait_for_pass(interval, retention).await;
-            if let Err(error) = self.run_pass(&mut trimmed).await {
+            if let Err(error) = self.run_pass(&mut trimmed, &mut is_oldest).await {
                 tracing::debug!(feed_id = self.table.feed_id.0, ?error, "a stream was not trimmed");
             }
         }
@@ -100,13 +101,15 @@ impl<H: FeedHost> Retention<'_, H> {
         }
     }
 
-    /// Returns the catalog's record. The node's map can have a shorter retention period that was since raised.
-    async fn fetch_feed(&self) -> StreamResult<Arc<FeedRecord>> {
+    /// Returns the catalog's record, and whether the parent still exists. The node's map can have a shorter retention
+    /// period that was since raised.
+    async fn fetch_feed(&self) -> StreamResult<(Arc<FeedRecord>, bool)> {
         let table_name = self.feed.get_stream().map(|stream| stream.table_name.clone());
         let request = CatalogRequest::ListStreams { table_name };
         match self.host.execute_request(ClientRequest::Catalog(request)).await {
             Ok(ClientResponse::Catalog(CatalogResponse::Streams(feeds))) => {
-                feeds.into_iter().find(|feed| feed.id == self.feed.id).ok_or(StreamError::Trimmed)
+                let has_parent = feeds.iter().any(|feed| Some(feed.id) == self.feed.definition.parent_id);
+                Ok((feeds.into_iter().find(|feed| feed.id == self.feed.id).ok_or(StreamError::Trimmed)?, has_parent))
             }
             _ => Err(StreamError::Unavailable),
         }
@@ -114,8 +117,13 @@ impl<H: FeedHost> Retention<'_, H> {
 
     /// Deletes what the previous pass has found expired, and then advances the horizon. A reader that starts at the
     /// horizon thus has the interval of the passes to get ahead of the deletions.
-    async fn run_pass(&self, trimmed: &mut Timestamp) -> StreamResult<()> {
-        let feed = self.fetch_feed().await?;
+    async fn run_pass(&self, trimmed: &mut Timestamp, is_oldest: &mut bool) -> StreamResult<()> {
+        let (feed, has_parent) = self.fetch_feed().await?;
+        // A consumer that finishes a parent starts its children at their horizon, and would not notice a gap. So nothing
+        // expires until one pass after the deletion of the parent, which fails such a consumer.
+        if !std::mem::replace(is_oldest, !has_parent) {
+            return Ok(());
+        }
         let horizon = self.table.read_horizon().await?;
         if feed.get_end_sequence().is_some_and(|end| horizon >= end) {
             let request = CatalogRequest::DeleteGenerations { feed_ids: vec![feed.id] };
