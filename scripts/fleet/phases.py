@@ -80,7 +80,8 @@ class PhaseRunner:
         self._create_tables(self._populations, self._options.fill_warm_rate * self._options.count_servers())
         servers_per_generator = math.ceil(self._options.count_servers() / self._generator.process_count)
         concurrency = self._options.fill_concurrency * servers_per_generator
-        flags = f"--phases=fill --concurrency={concurrency * self._options.generator_threads}"
+        # A fill repeats a failed batch later, and meanwhile writes to other groups.
+        flags = f"--phases=fill --max-attempts=1 --concurrency={concurrency * self._options.generator_threads}"
 
         def fill_share(index: int) -> Document | None:
             def should_cancel() -> bool:

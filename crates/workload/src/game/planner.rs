@@ -27,6 +27,9 @@ const MAX_EMPTY_SLOT_COUNT: usize = 16;
 /// The same for `new-keys`, where each put in flight needs an empty slot.
 const MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS: usize = 48;
 const MAX_SAMPLE_COUNT: usize = 200;
+/// The most batches of a fill that repeat failed writes at once. Without a limit, all its requests would soon wait for the
+/// slowest group.
+const MAX_REPEATED_BATCH_COUNT: usize = 4;
 const MAX_PRICE: i64 = 100;
 /// Withdrawals are a ninth as frequent as deposits and six times as large, so the market's balance grows slowly.
 const MAX_WITHDRAWAL: i64 = 600;
@@ -114,6 +117,8 @@ pub(crate) struct Planner {
     empty_slots: VecDeque<usize>,
     /// The slots that the bulk fill has yet to write.
     unfilled_slots: std::vec::IntoIter<usize>,
+    /// The first slot of each pending batch of a fill that repeats failed writes.
+    repeated_slots: FxHashSet<usize>,
     batch_size: usize,
     mode: WriteMode,
 }
@@ -138,6 +143,7 @@ impl Planner {
             excluded_slots: FxHashSet::default(),
             empty_slots,
             unfilled_slots: unfilled_slots.into_iter(),
+            repeated_slots: FxHashSet::default(),
             batch_size: batch_size.into(),
             mode,
         }
@@ -146,6 +152,11 @@ impl Planner {
     /// Returns the number of slots for which the bulk fill has no write applied or pending.
     pub fn count_unfilled_slots(&self) -> usize {
         self.unfilled_slots.len() + self.empty_slots.len()
+    }
+
+    /// Returns whether a write with an unknown outcome can simply be sent again.
+    pub fn is_idempotent(&self) -> bool {
+        self.mode == WriteMode::Fill
     }
 
     pub fn sample_player(&mut self) -> u32 {
@@ -176,6 +187,7 @@ impl Planner {
 
     /// Ends a planned write.
     pub fn end_write(&mut self, write: &SlotWrite, is_applied: bool) -> Result<()> {
+        self.repeated_slots.remove(&write.slot_index);
         let state = if is_applied { write.new_state } else { write.old_state };
         if state.is_empty() && write.slot_index < self.inventory.player_slot_count {
             self.empty_slots.push_back(write.slot_index);
@@ -308,8 +320,17 @@ impl Planner {
     fn add_fill_batch(&mut self, plan: &mut WritePlan) -> Option<()> {
         plan.class = if self.batch_size == 1 { RequestClass::PutItem } else { RequestClass::BatchWrite };
         plan.is_fill = true;
-        while plan.slots.len() < self.batch_size
-            && let Some(slot_index) = self.empty_slots.pop_front().or_else(|| self.unfilled_slots.next())
+        let should_repeat = self.mode != WriteMode::Fill
+            || self.repeated_slots.len() < MAX_REPEATED_BATCH_COUNT
+            || self.unfilled_slots.len() == 0;
+        let repeated_count = if should_repeat { self.empty_slots.len().min(self.batch_size) } else { 0 };
+        self.repeated_slots.extend(self.empty_slots.front().filter(|_| should_repeat));
+        // A fill adds no new slots to a short batch, which would make all later batches span two leaders.
+        let slot_count =
+            if self.mode == WriteMode::Fill && repeated_count > 0 { repeated_count } else { self.batch_size };
+        while plan.slots.len() < slot_count
+            && let Some(slot_index) =
+                self.empty_slots.pop_front_if(|_| should_repeat).or_else(|| self.unfilled_slots.next())
         {
             if self.mode == WriteMode::Fill {
                 self.add_slot_write(plan, slot_index, compute_fill_item_id(&self.inventory, slot_index));
@@ -397,6 +418,30 @@ mod tests {
             }
         }
         (planner, plans)
+    }
+
+    #[test]
+    fn test_fill_continues_beside_players_whose_writes_all_fail() {
+        let population = Population {
+            tables: vec!["table".into()],
+            player_count: 100,
+            slots_per_player: 75,
+            max_shared_player_count: Some(0),
+            ..Population::default()
+        };
+        let inventory = Inventory::new(&Arc::new(population), Shard { index: 0, count: 1 });
+        let mut planner = Planner::new(inventory, Popularity::new(100, 1.0), WriteMode::Fill, 25);
+        let get_player = |write: &SlotWrite| write.key.holder.get_player().unwrap();
+        let mut pending_plans = VecDeque::new();
+        for _ in 0..1_000 {
+            while pending_plans.len() < 8 {
+                pending_plans.push_back(planner.plan_write(Action::Fill).unwrap());
+            }
+            let plan = pending_plans.pop_front().unwrap();
+            assert!(plan.slots.iter().all(|write| get_player(write) == get_player(&plan.slots[0])));
+            plan.slots.iter().for_each(|write| planner.end_write(write, get_player(write) >= 10).unwrap());
+        }
+        assert_eq!(planner.inventory.list_states().filter(|state| !state.is_empty()).count(), 90 * 75);
     }
 
     fn count_writes<'a>(plans: impl IntoIterator<Item = &'a WritePlan>) -> usize {

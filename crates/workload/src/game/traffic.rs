@@ -26,6 +26,7 @@ use crate::report::{Completion, RequestResult};
 /// The item writes per second that a closed loop assumes until it has measured its first second.
 const INITIAL_WRITE_RATE: f64 = 50_000.0;
 const MAX_CONCURRENT_RESOLUTIONS: usize = 32;
+const FAILED_BATCH_BACKOFF: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// For a whole process. Ten such writes a second would count as clients' traffic, to which a node's batch writes yield.
 const FILL_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -98,7 +99,8 @@ impl GameTraffic {
                     Some(completion) if completion.result == RequestResult::Succeeded => {
                         report_items(completion.item_write_count as u64);
                     }
-                    _ => tokio::time::sleep(POLL_INTERVAL).await,
+                    Some(_) => tokio::time::sleep(FAILED_BATCH_BACKOFF).await,
+                    None => tokio::time::sleep(POLL_INTERVAL).await,
                 }
             }
             Ok(())

@@ -121,6 +121,10 @@ impl GameTraffic {
         if plan.slots.is_empty() {
             return;
         }
+        // A fill's reads would count as clients' traffic, to which the nodes' batch writes yield.
+        if self.planner.borrow().is_idempotent() {
+            return self.end_writes(plan, |_| false);
+        }
         self.in_doubt_count.update(|count| count + 1);
         let traffic = self.clone();
         tokio::task::spawn_local(async move {
