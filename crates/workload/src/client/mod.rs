@@ -225,22 +225,20 @@ impl Client {
         let endpoint = &self.context.endpoints[endpoint_index];
         let pool = &self.pools[endpoint_index];
         let timeout = self.context.arguments.request_timeout;
-        let mut was_sent = false;
+        let mut used_stream = None;
         let transfer = tokio::time::timeout(timeout, async {
-            let mut stream = pool.take_stream(endpoint).await?;
-            was_sent = true;
-            let head = exchange_messages(&mut stream, request, &mut exchange.response).await?;
-            anyhow::Ok((stream, head))
+            let stream = used_stream.insert(pool.take_stream(endpoint).await?);
+            exchange_messages(stream, request, &mut exchange.response).await
         });
         pool.in_flight_count.update(|count| count + 1);
         let result = transfer.await;
         pool.in_flight_count.update(|count| count - 1);
         let (name, cause) = match result {
-            Ok(Ok((stream, head))) => {
+            Ok(Ok(head)) => {
                 pool.avoid_until.set(None);
                 let mut idle_streams = pool.idle_streams.borrow_mut();
                 if head.is_keep_alive && idle_streams.len() < self.max_idle_streams {
-                    idle_streams.push(stream);
+                    idle_streams.extend(used_stream);
                 }
                 exchange.response_body_offset = head.body_offset;
                 return match head.status {
@@ -252,6 +250,9 @@ impl Client {
             Ok(Err(error)) => ("ConnectionError", error.to_string()),
             Err(_) => ("ClientTimeout", format!("no response within timeout={timeout:?}")),
         };
+        let was_sent = used_stream.is_some();
+        // The write is read back after `--in-doubt-delay`, and must not arrive later.
+        used_stream.into_iter().for_each(stream::Stream::abort_connection);
         pool.avoid_until.set(Some(Instant::now() + ENDPOINT_AVOIDANCE));
         Err(TryError::from_connection_error(name, format!("endpoint={}: {cause}", endpoint.authority), was_sent))
     }

@@ -67,6 +67,14 @@ impl Stream {
         }
     }
 
+    /// Closes with a reset. After a normal close, the kernel would retransmit an undelivered request for minutes.
+    pub fn abort_connection(self) {
+        let _ = match &self {
+            Self::Plain(stream) => stream.set_zero_linger(),
+            Self::Tls(stream) => stream.get_ref().0.set_zero_linger(),
+        };
+    }
+
     pub async fn send_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         match self {
             Self::Plain(stream) => stream.write_all(bytes).await,

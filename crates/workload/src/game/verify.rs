@@ -16,11 +16,13 @@ use super::key::{Holder, Key};
 use super::manifest::Manifest;
 use super::population::{Population, Shard, get_initial_gold};
 use super::record::decode_account;
+use super::slot_cache::load_slots;
 use crate::client::Client;
 use crate::report::Verification;
 
 /// Verifies the accounts of `verifier`, and its share of the shards that last wrote the slots.
-/// `known_inventory` is this thread's knowledge from an earlier phase, which lets a violation name its slot.
+/// `known_inventory` is this thread's knowledge from an earlier phase. That or `--cache-directory` lets a violation name
+/// its slot.
 pub(crate) async fn verify_share(
     client: &Client,
     manifest: &Manifest,
@@ -50,7 +52,11 @@ pub(crate) async fn verify_share(
         totals.item_count += stored.list_states().filter(|state| !state.is_empty()).count() as u64;
         totals.unproven_shard_count += u64::from(checkpoint.digest.is_none());
         totals.interrupted_shard_count += u64::from(checkpoint.has_open_writes());
-        if let Some(mut known) = known_inventory.take_if(|inventory| inventory.shard == shard) {
+        let load_cache = || {
+            let directory = client.context.arguments.cache_directory.as_ref()?;
+            load_slots(directory, Inventory::new(population, shard), &checkpoint)
+        };
+        if let Some(mut known) = known_inventory.take_if(|inventory| inventory.shard == shard).or_else(load_cache) {
             for (slot_index, state) in (0..known.get_slot_count()).zip(stored.list_states()) {
                 client.context.report_error(known.check_read(known.begin_read(slot_index), state));
             }

@@ -311,6 +311,24 @@ fn test_busy_endpoint_keeps_its_share_of_the_rotation() {
 }
 
 #[test]
+fn test_connection_of_an_abandoned_request_is_reset() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let command = "purlane --phases verify --request-timeout 1 --setup-timeout 0.001";
+    assert!(try_command_at(&format!("http://{}", listener.local_addr().unwrap()), command).is_err());
+    let error = std::io::copy(&mut listener.accept().unwrap().0, &mut std::io::sink()).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn test_verification_names_a_changed_slot_from_the_cache() {
+    let (server, directory) = (MockServer::start_server(Fault::None), tempfile::tempdir().unwrap());
+    let command = format!("purlane --cache-directory {} --phases", directory.path().display());
+    run_small_bench(&server, &format!("{command} create,fill"));
+    server.lock_store().items.remove(&build_slot_key(9, 74));
+    assert_violation(&run_small_bench(&server, &format!("{command} verify")), "Player(9), slot_number: Some(74)");
+}
+
+#[test]
 fn test_overload_drops_requests_and_counts_backlog_as_latency() {
     let summary = run_small_bench(&MockServer::start_server(Fault::Slow), "hot-item --rate 4000 --max-backlog 0.3");
     assert_verified(&summary);
