@@ -16,8 +16,8 @@ use crate::slow_calls::{MIN_SLOW_DURATION, SlowCall, SlowCalls, find_table};
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId, ReadMode,
-    Route,
+    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, Limit, MAX_CLEANUP_DELAY, MonotonicTime, NodeId,
+    ReadMode, Route,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -42,8 +42,16 @@ const MAX_BACKOFF_EXPONENT: u32 = 6;
 const MAX_IMMEDIATE_RETRY_COUNT: u32 = 3;
 /// A client's request fails after this many refusals by an overloaded leader, which take about 200 ms.
 const MAX_REFUSAL_COUNT: u32 = 6;
+/// An item of a batch is sent only once more after this delay if its leader's store is behind. Each try carries the
+/// item, and receiving it takes the CPU time that the leader's merges need.
+const SHED_BATCH_DELAY: Duration = Duration::from_millis(200);
 /// A prepare fails after this many delays, so that the attempt's intents in other groups are released.
 const MAX_PREPARE_DELAY_COUNT: u32 = 6;
+
+fn is_shed_batch_item(request: &GroupRequest, error: &GroupError) -> bool {
+    matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch)
+        && matches!(error, GroupError::Overloaded(overload) if overload.limit == Limit::StorageBacklog)
+}
 
 /// Who receives the result of a call.
 #[derive(Clone, Copy, Debug)]
@@ -566,7 +574,8 @@ impl Calls {
             GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull => {
                 progress.refusal_count += 1;
                 progress.delay_count = progress.delay_count.max(3);
-                if may_fail_early && progress.refusal_count >= MAX_REFUSAL_COUNT {
+                let max_count = if is_shed_batch_item(request, &error) { 2 } else { MAX_REFUSAL_COUNT };
+                if may_fail_early && progress.refusal_count >= max_count {
                     return self.complete_call(index, Err(error));
                 }
                 self.retry_call(context, index, error, false);
@@ -632,7 +641,8 @@ impl Calls {
         // Retries need no credit, so they slow down with the queues that they would lengthen.
         let delay = self.choose_backoff(delay_count) + queueing_delay + context.queueing_delay;
         let Call { request, progress, charge, .. } = &mut self.calls[index];
-        let mut due = context.now + delay;
+        let mut due =
+            context.now + if is_shed_batch_item(request, &error) { delay.max(SHED_BATCH_DELAY) } else { delay };
         // Retries that end a pause together share one frame. A prepare would keep its attempt's intents meanwhile.
         if is_client_request(request) && !matches!(request, GroupRequest::Prepare(_)) {
             due = due.max(self.flow.get_pause_end(*charge));

@@ -104,6 +104,19 @@ fn test_overload_fails_early_unless_outcome_is_unknown() {
 }
 
 #[test]
+fn test_shed_batch_item_is_sent_once_more_after_a_pause() {
+    let mut fixture = Fixture::new();
+    let call = CallIdentity { is_in_batch: true, ..CallIdentity::new(1, 1) };
+    fixture.submit_request(ClientRequest::Write(create_write(create_key(1, 0)), call));
+    fixture.answer_request(1, Err(BACKLOG));
+    fixture.advance_time(190);
+    assert!(fixture.transport.requests.is_empty());
+    fixture.advance_time(20);
+    fixture.answer_request(1, Err(BACKLOG));
+    assert!(matches!(fixture.take_response(), Some(Err(ClientError::Refused(_)))));
+}
+
+#[test]
 fn test_lost_try_without_deadline_is_not_unknown() {
     let mut fixture = Fixture::new();
     fixture.transport.lacks_clock_readings = true;
