@@ -15,4 +15,4 @@ and their repair needed the intact one at their own index. One lost disk had bec
 
 ## Left
 
-Two replicas that are incomplete for other reasons can still reach that state. The group then answers nothing, and the manual lists the case. The only test is the seed.
+Two replicas that are incomplete for other reasons could still reach that state, until [bug 480](../bugs/7480-incomplete-majority-restarts.md) was fixed.

@@ -40,21 +40,26 @@ impl ReplicaHost {
         let cores = self.replicas.by_group.values_mut().map(|replica| &mut replica.core);
         let mut cores: Vec<_> = cores.filter(|core| !core.spilled_log.is_empty()).collect();
         cores.sort_by_key(|core| (!core.is_spill_required, core.spilled_log.get_size_bytes()));
-        let storage = &self.context.storage;
-        while let Some(core) = cores.pop_if(|core| storage.compute_spill_headroom_bytes(core.is_spill_required) < 0) {
-            core.drop_spilled_log("the disk is nearly full");
+        for core in cores.iter_mut().rev() {
+            if !core.has_spill_space(&self.context, core.spilled_log.get_size_bytes()) {
+                core.drop_spilled_log("the disk is nearly full");
+            }
         }
         self.context.statistics.spilled_bytes = cores.iter().map(|core| core.spilled_log.get_size_bytes()).sum();
     }
 
     /// Puts the spilled logs into the node state, for the checkpoint that begins now. A restart from it has no applied
-    /// entry in memory, so all of them are spilled first.
+    /// entry in memory, so all of them are spilled first. An incomplete replica does that even if it has spilled none yet,
+    /// since it can send no snapshot to the member that needs them (journal/bugs/7480-incomplete-majority-restarts.md).
     pub(super) fn store_spilled_logs(&mut self) {
         let mut logs = StoredSpilledLogs::new();
         let cores = self.replicas.by_group.values_mut().map(|replica| &mut replica.core);
-        for core in cores.filter(|core| !core.spilled_log.is_empty()) {
-            core.spill_entries(&mut self.context, LogIndex::MAX);
-            logs.insert(core.store_id, core.spilled_log.export_chunks());
+        for core in cores {
+            let log_bytes = core.get_log().get_size_bytes() as u64;
+            if !core.spilled_log.is_empty() || (!core.is_intact() && core.has_spill_space(&self.context, log_bytes)) {
+                core.spill_entries(&mut self.context, LogIndex::MAX);
+                logs.insert(core.store_id, core.spilled_log.export_chunks());
+            }
         }
         self.node_state.set_record(SPILLED_LOGS_RECORD_KEY.to_owned(), (!logs.is_empty()).then(|| encode(&logs)));
     }

@@ -68,7 +68,7 @@ impl Member {
     /// Returns the index after which the leader can send entries to this member. One with a full disk gets no spilled
     /// entries, since only a snapshot lets it delete its obsolete store.
     fn get_sendable_base_index(&self, core: &Core) -> LogIndex {
-        let has_obsolete_store = self.is_live && self.is_full && !self.has_new_store;
+        let has_obsolete_store = self.is_live && self.is_full && !self.has_new_store && core.is_intact();
         if has_obsolete_store { core.get_log().get_base_index() } else { core.get_retained_base_index() }
     }
 
@@ -327,6 +327,7 @@ impl Leadership {
         self.is_round_needed |= self.get_confirmed_round(core) < self.round;
         self.needs_reconciliation = true;
         self.tick_transfer(context);
+        self.yield_to_longer_log(core, context);
         self.tick_snapshots(core, context);
         compactable_index
     }
@@ -343,7 +344,7 @@ impl Leadership {
 
     /// Returns the index up to which no snapshot and no member needs entries that are still in memory or spilled.
     fn get_compactable_index(&self, core: &Core) -> LogIndex {
-        let members = self.members.iter().filter(|member| !member.needs_snapshot(core));
+        let members = self.members.iter().filter(|member| !core.is_intact() || !member.needs_snapshot(core));
         let member_indexes = members.map(|member| get_matched_index(core, member.id));
         let resume_indexes =
             self.snapshots.iter().flat_map(|sender| [sender.get_resume_index(), sender.get_pinned_index()]);

@@ -100,6 +100,23 @@ impl Leadership {
         }
     }
 
+    /// An incomplete leader that lacks the entries for an intact member lets another incomplete voter try, whose log can
+    /// begin earlier. The group serves again only once that member has caught up.
+    pub(super) fn yield_to_longer_log(&self, core: &Core, context: &mut Context) {
+        let is_stranded = |member: &Member| member.is_live && member.is_intact && member.needs_snapshot(core);
+        if core.is_intact()
+            || context.now < self.started_at + 2 * context.config.election_timeout
+            || !self.members.iter().any(is_stranded)
+        {
+            return;
+        }
+        let voters = core.get_configuration().voters.iter().filter(|&&id| id != core.id && self.is_caught_up(core, id));
+        if let Some(&id) = context.rng.choice(voters.collect::<Vec<_>>()) {
+            let body = Body::Raft { term: self.term, body: RaftBody::TimeoutNow };
+            context.send_message(core.get_address(id), body, NO_RECORD);
+        }
+    }
+
     pub(super) fn advance_transfer(&mut self, core: &Core, context: &mut Context) {
         let Some(transfer) = self.transfer.as_mut().filter(|transfer| !transfer.is_requested) else { return };
         let last_index = core.raft.raft_log.last_index();

@@ -100,7 +100,7 @@ impl Replica {
                 true
             }
             RaftBody::Vote { last, .. } => self.is_log_electable(context, *last),
-            RaftBody::TimeoutNow => self.core.can_accept_handoff(context) && self.can_campaign(context),
+            RaftBody::TimeoutNow => context.can_accept_handoff() && self.can_campaign(context),
             RaftBody::HeartbeatResponse { .. } | RaftBody::VoteResponse { .. } => true,
         };
         if is_admitted {

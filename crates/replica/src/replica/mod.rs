@@ -52,7 +52,7 @@ pub(crate) struct Core {
     pub repair_checkpoint: CheckpointId,
     pub raft: Raft,
     pub spilled_log: SpilledLog,
-    /// As of the last tick it leads, and a snapshot or a reachable member depends on entries that can leave the memory.
+    /// As of the last tick it is incomplete, or it leads and a snapshot or a reachable member depends on older entries.
     pub is_spill_required: bool,
     /// The last record that changed the term or the vote.
     pub term_sequence: LogSequence,
@@ -374,8 +374,8 @@ impl Replica {
             }
         }
         self.repair_receiver.handle_tick(context);
-        self.core.is_spill_required =
-            self.leadership.as_ref().is_some_and(|leadership| leadership.is_spill_required(&self.core, context));
+        self.core.is_spill_required = !self.core.is_intact()
+            || self.leadership.as_ref().is_some_and(|leadership| leadership.is_spill_required(&self.core, context));
         self.compact_logs(context);
     }
 

@@ -33,6 +33,13 @@ impl Core {
         (store_bytes / 3 * 2).max(context.config.min_spill_limit_bytes)
     }
 
+    /// Returns whether the disk has space for spilled entries of `size_bytes`. One small file of an incomplete replica may
+    /// use the reserve, as the entries that a group commits without a serving leader do.
+    pub fn has_spill_space(&self, context: &Context, size_bytes: u64) -> bool {
+        context.storage.compute_spill_headroom_bytes(self.is_spill_required) > 0
+            || (!self.is_intact() && size_bytes <= context.config.compute_spill_chunk_bytes() as u64)
+    }
+
     /// Spills at least the applied entries up to `min_index`.
     pub fn spill_entries(&mut self, context: &mut Context, min_index: LogIndex) {
         let (log, applied_index) = (self.raft.store(), self.raft.raft_log.applied);
@@ -80,7 +87,7 @@ impl Replica {
         let has_needed_entries = self.compactable_index == 0 || self.compactable_index >= log.get_base_index();
         let should_start = || {
             has_needed_entries
-                && context.storage.compute_spill_headroom_bytes(core.is_spill_required) > 0
+                && core.has_spill_space(context, log.get_size_bytes() as u64)
                 && log.get_size_bytes() as u64 <= core.compute_spill_limit_bytes(context)
         };
         if context.is_spill_queue_full() {

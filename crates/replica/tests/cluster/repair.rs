@@ -63,6 +63,52 @@ fn test_two_lost_stores_keep_the_writes_that_only_their_logs_hold() {
     cluster.verify_groups();
 }
 
+/// Lets the machines 0 and 1 checkpoint their applied entries, and restarts all machines.
+fn checkpoint_and_cycle_power(cluster: &mut Cluster) {
+    (0..2).for_each(|index| _ = cluster.wait_until(|cluster| cluster.get_host(index).begin_checkpoint().is_some()));
+    cluster.run_for(SECOND);
+    cluster.cycle_power();
+}
+
+#[test]
+fn test_two_incomplete_replicas_update_the_intact_one_after_their_restart() {
+    for full_indexes in [&[][..], &[0, 1], &[2]] {
+        let mut cluster = create_cluster();
+        cluster.isolate_machine(2);
+        (0..2).for_each(|_| _ = cluster.write_durably(GROUP));
+        let commit_index = cluster.get_status(0, GROUP).unwrap().commit_index;
+        let disks: Vec<_> = full_indexes.iter().map(|&index| cluster.machines[index].disk.clone()).collect();
+        disks.iter().for_each(|disk| disk.set_capacity(disk.get_used_bytes() * 17 / 16));
+        (0..2).for_each(|index| damage_keys(&mut cluster, index, 0));
+        cluster.wait_until(|cluster| {
+            (0..2).all(|index| cluster.get_status(index, GROUP).unwrap().commit_index > commit_index)
+        });
+        checkpoint_and_cycle_power(&mut cluster);
+        let duration = cluster.run_until(60 * SECOND, |cluster| cluster.find_leader(GROUP).is_some());
+        assert!(duration.is_some(), "no leader serves with full_indexes={full_indexes:?}");
+        disks.iter().for_each(|disk| disk.set_capacity(1 << 40));
+        wait_until_intact(&mut cluster);
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_incomplete_leader_yields_to_the_voter_that_has_the_missed_entries() {
+    let mut cluster = create_cluster();
+    cluster.isolate_machine(2);
+    cluster.network.queue_filter = Some(|_, _, text| text.contains("RepairRequest"));
+    damage_keys(&mut cluster, 1, 0);
+    (0..2).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.run_for(SECOND);
+    // Machine 0 is still intact, and so keeps no applied entry. It is the preferred leader.
+    checkpoint_and_cycle_power(&mut cluster);
+    damage_keys(&mut cluster, 0, 0);
+    cluster.run_for(SECOND);
+    cluster.release_messages();
+    wait_until_intact(&mut cluster);
+    cluster.verify_groups();
+}
+
 #[test]
 fn test_loss_outlasts_restarts_and_follows_moved_values() {
     let mut cluster = create_cluster();
