@@ -18,8 +18,10 @@ pub enum JobKind {
     Expiry,
     /// The copy of a range to another group.
     Migration,
-    /// The copy of a replica, or of the log entries that it has missed.
+    /// The copy of a replica's files, and the sending of spilled log entries.
     Copy,
+    /// Logs and applies the entries that a replica has missed.
+    CatchUp,
     /// Writes the write buffer to files.
     Checkpoint,
     /// Merges files.
@@ -30,7 +32,7 @@ pub enum JobKind {
 
 impl JobKind {
     /// Every kind, in the order of their discriminants.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Scan,
         Self::Load,
         Self::Backup,
@@ -38,6 +40,7 @@ impl JobKind {
         Self::Expiry,
         Self::Migration,
         Self::Copy,
+        Self::CatchUp,
         Self::Checkpoint,
         Self::Merge,
         Self::Scrub,
@@ -53,6 +56,7 @@ impl JobKind {
             Self::Expiry => "expiry",
             Self::Migration => "migration",
             Self::Copy => "copy",
+            Self::CatchUp => "catch_up",
             Self::Checkpoint => "checkpoint",
             Self::Merge => "merge",
             Self::Scrub => "scrub",
@@ -73,7 +77,7 @@ impl JobKind {
             // It includes the delivery and the writes of the entries, which are not charged where they happen.
             Self::Backfill => (20_000, 0),
             Self::Expiry => (1_500, 15_000),
-            Self::Migration => (10_000, 0),
+            Self::Migration | Self::CatchUp => (10_000, 0),
             Self::Copy => (1_500, 0),
             Self::Checkpoint | Self::Merge => (3_000, 0),
             Self::Scrub => (500, 0),

@@ -169,7 +169,7 @@ pub(crate) enum RaftBody {
         is_intact: bool,
         /// The sender's disk is full.
         is_full: bool,
-        /// The sender's storage has no capacity for bulk writes.
+        /// The sender's storage or budget has no capacity for bulk writes.
         is_busy: bool,
         /// Set while the sender's write buffer is at its limit: the uncommitted bytes that a leader which needs it may have.
         window_bytes: Option<u32>,

@@ -1,7 +1,9 @@
-//! Divides the node's `catch_up_bytes_per_second` equally among the groups that use it.
+//! Divides the node's `catch_up_bytes_per_second` equally among the groups that use it, and charges old entries to
+//! the budget of its process.
 
 use crate::ReplicaConfig;
-use coppicedb_protocol::NodeId;
+use coppicedb_budget::{JobKind, Step};
+use coppicedb_protocol::{MonotonicTime, NodeId};
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
@@ -12,6 +14,8 @@ pub(crate) struct CatchUpLimiter {
     previous_group_count: usize,
     /// The same at the current tick, so far.
     current_group_count: usize,
+    /// The end of the last pause that the budget has asked for.
+    paused_until: MonotonicTime,
 }
 
 impl CatchUpLimiter {
@@ -20,6 +24,18 @@ impl CatchUpLimiter {
         self.current_group_count += usize::from(was_exhausted);
         let tick_bytes = config.catch_up_bytes_per_second as f64 * config.heartbeat_interval.as_secs_f64();
         (tick_bytes as usize / self.previous_group_count.max(1)).max(1)
+    }
+
+    /// Charges entries that were sent or received. A pause can span two heartbeats, so that a leader learns of it.
+    pub fn charge_entries(&mut self, config: &ReplicaConfig, kind: JobKind, size_bytes: usize, now: MonotonicTime) {
+        let step = Step::from_bytes(kind, size_bytes as u64);
+        let pause = config.budget.charge_step(step, 2 * config.heartbeat_interval, now.into());
+        self.paused_until = self.paused_until.max(now + pause);
+    }
+
+    /// Returns whether catch-up has used its part of the budget, and so must keep to its minimum rate.
+    pub fn is_paused(&self, now: MonotonicTime) -> bool {
+        now < self.paused_until
     }
 
     pub fn mark_limited(&mut self, node_id: NodeId, tick_count: u32) {

@@ -13,8 +13,8 @@ use crate::replica::Core;
 
 /// Each lagging member may receive this multiple of the bytes that the group appended in the last tick.
 const WRITE_RATE_FACTOR: usize = 2;
-/// A group's share of the node's rate grows by this factor while it sends spilled entries to members that are not busy.
-/// Those can be gigabytes, and the group has one copy fewer until they have arrived.
+/// A group's share of the node's rate grows by this factor while it sends spilled entries, as far as the budgets of both
+/// ends permit. Those can be gigabytes, and the group has one copy fewer until they have arrived.
 const SPILLED_RATE_FACTOR: usize = 8;
 /// A tick's bytes leave in this many steps. At once, they would delay the requests that the receiver serves as a gateway.
 const STEPS_PER_TICK: u32 = 10;
@@ -48,7 +48,9 @@ impl Leadership {
         self.catch_up_budget = CatchUpBudget::default();
         if is_limited {
             let mut readers = self.members.iter().filter(|member| member.needs_spilled_entries(core)).peekable();
-            let is_accelerated = readers.peek().is_some() && readers.all(|member| !member.is_busy);
+            let is_accelerated = readers.peek().is_some()
+                && !context.catch_up.is_paused(context.now)
+                && readers.all(|member| !member.is_busy);
             let share_factor = if is_accelerated { SPILLED_RATE_FACTOR } else { 1 };
             let size_bytes = WRITE_RATE_FACTOR * appended_bytes * lagging_count
                 + share_factor * context.catch_up.take_share(&context.config, was_exhausted);

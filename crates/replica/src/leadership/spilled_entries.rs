@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use coppicedb_budget::JobKind;
 use coppicedb_protocol::{LogIndex, MonotonicTime};
 use coppicedb_storage::SpillRead;
 
@@ -100,6 +101,7 @@ impl Member {
 
         let size_bytes = entries.iter().map(LogEntry::estimate_encoded_bytes).sum();
         core.raft.mut_store().lower_catch_up_limit(size_bytes);
+        context.catch_up.charge_entries(&context.config, JobKind::Copy, size_bytes, context.now);
         context.statistics.sent_spilled_bytes += size_bytes as u64;
         let commit_index = core.raft.raft_log.committed;
         let body = RaftBody::Append { previous: LogPosition { term, index }, commit_index, entries };

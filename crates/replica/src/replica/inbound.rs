@@ -3,6 +3,7 @@
 //! Invariant: a message that relies on what an earlier incarnation of this node stored or requested has no effect on
 //! the log or on a vote count, because the disk may have been replaced by an older copy since.
 
+use coppicedb_budget::JobKind;
 use coppicedb_protocol::{LogIndex, Term};
 use raft::eraftpb::MessageType;
 
@@ -81,8 +82,11 @@ impl Replica {
             return (lacks_entries && !is_malformed && term >= self.core.raft.term).then_some(Verdict::DiskOutdated);
         }
         let is_admitted = match &mut body {
-            RaftBody::Append { entries, .. } => {
+            RaftBody::Append { previous, commit_index, entries } => {
                 let size_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
+                if previous.index.saturating_add(entries.len() as u64) < *commit_index && size_bytes > 0 {
+                    context.catch_up.charge_entries(&context.config, JobKind::CatchUp, size_bytes, context.now);
+                }
                 context.admit_bytes(size_bytes) || (self.is_needed && context.admit_bytes_for_quorum(size_bytes))
             }
             RaftBody::AppendResponse { index, .. } => *index <= last.index,

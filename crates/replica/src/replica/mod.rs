@@ -269,7 +269,9 @@ impl Replica {
                 RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy, window_bytes } => {
                     *window_bytes =
                         context.storage.is_buffer_limit_exceeded().then(|| context.quorum_allowance.get_window_bytes());
-                    *is_busy = context.storage.is_near_backlog() || context.storage.get_health().is_backlogged;
+                    *is_busy = context.catch_up.is_paused(context.now)
+                        || context.storage.is_near_backlog()
+                        || context.storage.get_health().is_backlogged;
                     *is_full = context.storage.get_health().is_full;
                     *is_intact = self.core.is_durably_intact(context);
                     *can_lead = self.core.can_accept_handoff(context)

@@ -1,6 +1,7 @@
 //! Members that miss more entries than their peers keep in memory.
 
 use bytes::Bytes;
+use coppicedb_budget::{Budget, JobKind, Observation, Step};
 use coppicedb_model::Key;
 use coppicedb_protocol::{Column, Effect, GroupStore};
 use coppicedb_replica::{ReplicaConfig, ReplicaStatistics};
@@ -72,6 +73,29 @@ fn test_returning_follower_gets_only_the_missed_entries_from_the_disk() {
     assert_recovery(&mut cluster, 2, 0);
     let sent_bytes = sum_statistic(&mut cluster, |statistics| statistics.sent_spilled_bytes);
     assert!((MISSED_BYTES / 2..spilled_bytes * 11 / 10).contains(&sent_bytes), "sent_bytes={sent_bytes}");
+}
+
+#[test]
+fn test_catch_up_from_the_disk_yields_to_the_foreground_of_its_receiver() {
+    let measure_catch_up = |request_count: u32| {
+        let mut cluster = create_cluster(u64::MAX);
+        cluster.cut_power(2);
+        (0..1_000).for_each(|_| write_value(&mut cluster, 20_000));
+        // The foreground stays delayed, and another job stays in debt, until that time.
+        let (budget, end_time) = (Budget::default(), 3_600 * SECOND);
+        let mut observation = Observation::default();
+        observation.request_count = request_count;
+        observation.record_delay(SECOND);
+        (0..20).for_each(|index| budget.record_observation(observation, end_time + index * SECOND));
+        let _ = budget.charge_step(Step::from_bytes(JobKind::Scan, 1 << 20), SECOND, end_time);
+        cluster.config.budget = budget;
+        cluster.start_machine(2);
+        let duration = cluster.wait_for_convergence();
+        assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 0);
+        duration
+    };
+    let [idle_duration, busy_duration] = [0, 100].map(measure_catch_up);
+    assert!(3 * idle_duration < 2 * busy_duration, "idle_duration={idle_duration:?}, busy_duration={busy_duration:?}");
 }
 
 #[test]
