@@ -17,7 +17,7 @@ There were four ways to lose those entries.
 | The entries were lost because | Now |
 | --- | --- |
 | No checkpoint held them | Each checkpoint of an incomplete replica spills the entries that another member lacks. |
-| The limit of two thirds of the store is zero for a lost store, and a full disk drops spill files | An incomplete replica has no such limit, and one small file may use the disk's reserve. |
+| The limit of two thirds of the store is zero for a lost store, and a full disk drops spill files | An incomplete replica has a limit of at least 1 GiB, and one small file may use the disk's reserve. |
 | The intact member's disk was full, so the leader chose to send it a snapshot | An incomplete leader sends it the spilled entries, and lets no member drop them. |
 | Only the incomplete voter that did not lead had them | After two election timeouts, the leader tells another caught-up voter to campaign. |
 

@@ -8,6 +8,8 @@ use crate::identity::LogPosition;
 
 /// Bounds the size of the checkpoint state, which lists every chunk.
 const MAX_CHUNK_COUNT: usize = 8_192;
+/// A small store can still be written fast.
+const MIN_REQUIRED_LIMIT_BYTES: u64 = 1 << 30;
 
 impl Core {
     /// Returns the index after which every entry is in memory or spilled.
@@ -24,13 +26,13 @@ impl Core {
         chunk.is_some_and(|chunk| chunk.previous_index <= position.index && chunk.term == Some(position.term))
     }
 
-    /// Returns the size of missed entries above which a snapshot copies at most 1.5 times as much.
+    /// Returns the size of missed entries above which a snapshot copies at most 1.5 times as much. Required entries have a
+    /// higher limit, so that only a copy which has stalled starts again.
     fn compute_spill_limit_bytes(&self, context: &Context) -> u64 {
-        if self.is_spill_required {
-            return u64::MAX;
-        }
         let store_bytes = context.storage.estimate_disk_bytes(&self.store_id.get_spaces());
-        (store_bytes / 3 * 2).max(context.config.min_spill_limit_bytes)
+        let limit_bytes =
+            if self.is_spill_required { MIN_REQUIRED_LIMIT_BYTES.max(2 * store_bytes) } else { store_bytes / 3 * 2 };
+        limit_bytes.max(context.config.min_spill_limit_bytes)
     }
 
     /// Returns whether the disk has space for spilled entries of `size_bytes`. One small file of an incomplete replica may
