@@ -224,7 +224,7 @@ class Faults:
         self.restore_links()
 
     def damage_files(self, nodes: list[Node]) -> None:
-        suffixes = self.rng.choice([(".sst", ".table"), (".segment",)])
+        suffixes = self.rng.choice([(".table",), (".segment",)])
 
         def flip_bits(node: Node) -> None:
             node.is_damaged = True

@@ -74,7 +74,7 @@ class Node(node_process.Node):
         shutil.rmtree(self.runtime_directory)
 
     def delete_manifests(self) -> None:
-        for path in [*self.data_directory.glob("**/store/MANIFEST-*"), *self.data_directory.rglob("*.manifest")]:
+        for path in list(self.data_directory.rglob("*.manifest")):
             path.unlink()
 
     def toggle_shard_count(self) -> None:

@@ -125,10 +125,6 @@ pub struct SharedOptions {
     /// --memory; see journal/decisions/270-direct-io.md
     #[arg(long, env = "COPPICE_DIRECT_IO", help_heading = "Switches", value_parser = BoolishValueParser::new())]
     pub direct_io: bool,
-    /// Keep the checkpointed data in CoppiceDB's own store in place of RocksDB. It takes less CPU, and converts an
-    /// existing directory for good. It is off until it has passed its long tests, so use it only for those; see journal/decisions/810-native-store.md
-    #[arg(long, env = "COPPICE_NATIVE_STORE", hide = true, value_parser = BoolishValueParser::new())]
-    pub native_store: bool,
     /// Refuse and retry a transaction that meets another, as DynamoDB's paper does. It holds no item while it waits,
     /// but makes a hot item far slower, so use it only for comparison; see journal/decisions/004-hot-items.md
     #[arg(long, env = "COPPICE_FAIL_FAST_CONFLICTS", help_heading = "Switches", value_parser = BoolishValueParser::new())]
@@ -233,9 +229,6 @@ impl SharedOptions {
         }
         if self.direct_io {
             arguments.push("--direct-io".into());
-        }
-        if self.native_store {
-            arguments.push("--native-store".into());
         }
         if self.fail_fast_conflicts {
             arguments.push("--fail-fast-conflicts".into());

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow};
 use coppicedb_node::summarize_truncated_records;
 use coppicedb_rocksdb::{
     DiskBudget, EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME,
-    TableSettings, can_replace_store, find_recorded_damage,
+    TableSettings, can_replace_store,
 };
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::sync::Arc;
@@ -21,15 +21,15 @@ pub fn open_storage(
     data_directory: &Path,
     runtime_directory: &Path,
     memory_bytes: u64,
-    (engine_kind, settings): (EngineKind, TableSettings),
+    settings: TableSettings,
     budget: &Arc<DiskBudget>,
 ) -> Result<Opened> {
-    // RocksDB's compaction threads inherit the priority of the thread that opens it.
+    // The threads of the merges and the scrubber inherit the priority of the thread that opens the disk.
     let open_disk = || {
         let open = || {
             lower_thread_priority();
             coppicedb_rocksdb::open_disk_with_engine(
-                engine_kind,
+                EngineKind::Native,
                 data_directory,
                 runtime_directory,
                 memory_bytes,
@@ -37,10 +37,7 @@ pub fn open_storage(
                 Arc::clone(budget),
             )
         };
-        match find_recorded_damage(data_directory) {
-            Some(cause) if can_replace_store(data_directory)? => Err(OpenError::Damaged(cause)),
-            _ => thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process")),
-        }
+        thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
     };
     let directory = data_directory.display();
     let describe_move_error = || format!("cannot move the damaged data in {directory}");
@@ -82,7 +79,6 @@ pub fn explain_error(data_directory: &Path, error: OpenError) -> anyhow::Error {
         OpenError::NewerFormat { .. } => {
             anyhow!("a newer release wrote --data-dir {directory} ({error}); start it with that release or a later one")
         }
-        OpenError::OtherEngine(message) => anyhow!(message),
         _ => anyhow!(
             "{error}; check that --data-dir is writable and has free space, and that no other node is running on it"
         ),

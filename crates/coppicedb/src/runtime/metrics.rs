@@ -358,7 +358,7 @@ fn write_node_metrics(writer: &mut MetricsWriter, metrics: &NodeMetrics) {
         ("checkpoints_total", storage.checkpoint_count, "Checkpoints of the store."),
         ("store_gets_total", storage.get_count, "Point reads of the store."),
         ("store_cache_hits_total", storage.cache_hit_count, "Point reads that the item cache answered."),
-        ("store_engine_reads_total", storage.engine_read_count, "Point reads that reached RocksDB."),
+        ("store_engine_reads_total", storage.engine_read_count, "Point reads that reached the tables."),
         ("store_prefetches_total", storage.prefetch_count, "Reads that another thread fetched from the disk."),
         ("store_scans_total", storage.scan_count, "Range reads of the store."),
         ("store_cached_scans_total", storage.cached_scan_count, "Range reads that the item cache answered."),

@@ -57,7 +57,7 @@ use coppicedb_api::ServerConfig;
 use coppicedb_budget::Budget;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_rocksdb::{DiskBudget, EngineKind};
+use coppicedb_rocksdb::DiskBudget;
 use coppicedb_rpc::{ClusterKey, PeerAcceptor};
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
@@ -232,18 +232,15 @@ fn open_storages(
     memory_bytes: u64,
     budget: &Arc<DiskBudget>,
 ) -> Result<Vec<Opened>> {
-    let engine_kind = if options.shared.native_store { EngineKind::Native } else { EngineKind::RocksDb };
     let runtime_directory = options.shared.get_runtime_directory();
     let settings = options.shared.get_table_settings();
     let open_storage = |shard_index| {
         let directory = get_shard_directory(&options.data_dir, shard_index);
-        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, (engine_kind, settings), budget)
+        data_directory::open_storage(&directory, &runtime_directory, memory_bytes, settings, budget)
     };
-    if engine_kind == EngineKind::Native {
-        let directories = Vec::from_iter((0..shard_count).map(|index| get_shard_directory(&options.data_dir, index)));
-        coppicedb_rocksdb::convert_stores(&directories, memory_bytes)
-            .map_err(|error| data_directory::explain_error(&options.data_dir, error))?;
-    }
+    let directories = Vec::from_iter((0..shard_count).map(|index| get_shard_directory(&options.data_dir, index)));
+    coppicedb_rocksdb::convert_stores(&directories, memory_bytes)
+        .map_err(|error| data_directory::explain_error(&options.data_dir, error))?;
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {
         let threads: Vec<_> = (1..shard_count).map(|index| scope.spawn(move || open_storage(index))).collect();

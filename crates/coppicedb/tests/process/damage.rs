@@ -2,7 +2,7 @@
 
 use crate::bank::Bank;
 use crate::client::Client;
-use crate::harness::{Cluster, assert_private_entries, get_table_suffix, wait_until};
+use crate::harness::{Cluster, assert_private_entries, wait_until};
 use crate::live_copies::{
     damage_copies, damage_other_checkpointed_document, list_copies, list_log_ends, list_settled_tables,
 };
@@ -237,14 +237,11 @@ fn test_two_nodes_with_truncated_manifests_keep_their_tables_and_are_refilled() 
     let mut table_counts = Vec::new();
     for index in 0..2 {
         cluster.stop_node(index, Signal::KILL);
-        for path in find_paths(&cluster.nodes[index].data_dir, "MANIFEST") {
-            fs::File::options().write(true).open(&path).unwrap().set_len(path.metadata().unwrap().len() / 2).unwrap();
-        }
-        // The second half of the native store's manifest is padding.
+        // The second half of a manifest file is padding.
         for path in find_paths(&cluster.nodes[index].data_dir, ".manifest") {
             fs::File::options().write(true).open(&path).unwrap().set_len(100).unwrap();
         }
-        table_counts.push(find_paths(&cluster.nodes[index].data_dir, get_table_suffix()).len());
+        table_counts.push(find_paths(&cluster.nodes[index].data_dir, ".table").len());
     }
     (0..2).for_each(|index| cluster.restart_node(index));
     bank.wait_for_progress();
@@ -253,7 +250,7 @@ fn test_two_nodes_with_truncated_manifests_keep_their_tables_and_are_refilled() 
     cluster.assert_replicas_equal();
     for (node, expected_count) in cluster.nodes.iter().zip(table_counts) {
         let quarantines = find_paths(&node.data_dir, "damaged-");
-        assert_eq!(quarantines.iter().flat_map(|path| find_paths(path, get_table_suffix())).count(), expected_count);
+        assert_eq!(quarantines.iter().flat_map(|path| find_paths(path, ".table")).count(), expected_count);
         quarantines.iter().for_each(|path| assert_private_entries(path));
     }
 }

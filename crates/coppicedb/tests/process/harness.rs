@@ -37,16 +37,6 @@ pub fn find_metric(text: &str, name: &str) -> f64 {
     value.unwrap_or_else(|| panic!("no metric has name={name}")).parse().unwrap()
 }
 
-/// With `COPPICE_NATIVE_STORE=1`, the tests run on the native store.
-fn list_inherited_variables() -> impl Iterator<Item = (std::ffi::OsString, std::ffi::OsString)> {
-    std::env::vars_os().filter(|(name, _)| name == "COPPICE_NATIVE_STORE")
-}
-
-/// Returns how the names of the table files end.
-pub fn get_table_suffix() -> &'static str {
-    if list_inherited_variables().next().is_some() { ".table" } else { ".sst" }
-}
-
 /// A child process that is killed when dropped.
 pub struct Process(Child);
 
@@ -127,11 +117,7 @@ impl Sandbox {
     /// Returns a command for the binary under test, in an environment without the user's settings or keys.
     fn create_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_coppice"));
-        command
-            .args(arguments.split_whitespace())
-            .current_dir(&self.directory)
-            .env_clear()
-            .envs(list_inherited_variables());
+        command.args(arguments.split_whitespace()).current_dir(&self.directory).env_clear();
         command
             .env("TMPDIR", self.directory.path())
             .env("COPPICE_RUNTIME_DIR", self.runtime_directory.path().join("markers"));
@@ -292,7 +278,7 @@ impl Cluster {
     pub fn spawn_node(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).env_clear().envs(list_inherited_variables());
+        command.args(&node.command[1..]).env_clear();
         node.pid = node.process.insert(self.sandbox.spawn_logged(command, &node.log_file)).0.id() as i32;
     }
 

@@ -1,7 +1,6 @@
 //! Damages the copy of a document that its replica reads, and not only one that a migration has left behind.
 
 use crate::damage::{build_text, find_paths};
-use crate::harness::get_table_suffix;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::{Column, GroupId, LogIndex, MonotonicTime, Term};
@@ -15,8 +14,6 @@ use std::time::Duration;
 
 /// The entries of two adjacent documents differ from their texts by less than this.
 const MAX_ENTRY_OVERHEAD_BYTES: usize = 150;
-/// The zeros that precede the checkpoint metadata, whose Raft entries can hold a document too.
-static SENTINEL_VALUE: [u8; 8 << 10] = [0; 8 << 10];
 
 /// The text of one document in a file.
 pub struct DocumentCopy {
@@ -48,11 +45,9 @@ fn find_texts(contents: &[u8]) -> Vec<(usize, usize)> {
 /// Returns the documents in the data blocks of the table files below `data_directory`.
 pub fn list_copies(data_directory: &Path) -> Vec<DocumentCopy> {
     let mut copies = Vec::new();
-    for path in find_paths(data_directory, get_table_suffix()) {
+    for path in find_paths(data_directory, ".table") {
         let contents = fs::read(&path).unwrap_or_default();
-        let metadata_offset =
-            contents.windows(SENTINEL_VALUE.len()).position(|bytes| bytes[0] == 0 && bytes == SENTINEL_VALUE);
-        let texts = find_texts(&contents[..metadata_offset.unwrap_or(contents.len())]);
+        let texts = find_texts(&contents);
         let precedes_document = |index: usize| {
             let (offset, id) = texts[index];
             let max_offset = offset + build_text(id).len() + MAX_ENTRY_OVERHEAD_BYTES;
@@ -74,15 +69,15 @@ pub fn damage_copies(copies: &[DocumentCopy], id: usize) -> bool {
     })
 }
 
-/// Returns the table files of a running node, unless a compaction is writing or deleting one. Only live tables of
-/// RocksDB have metadata files. A finished table of the native store ends with the same checksum as its key file.
+/// Returns the table files of a running node, unless a merge is writing or deleting one. A finished table ends
+/// with the same checksum as its key file.
 pub fn list_settled_tables(data_directory: &Path) -> Option<BTreeSet<PathBuf>> {
-    let paths = BTreeSet::from_iter(find_paths(data_directory, get_table_suffix()));
+    let paths = BTreeSet::from_iter(find_paths(data_directory, ".table"));
     let read_checksum = |path: &Path| fs::read(path).ok()?.last_chunk::<8>().copied();
     let is_finished = |path: &Path| {
         read_checksum(&path.with_extension("keys")).is_some_and(|checksum| read_checksum(path) == Some(checksum))
     };
-    paths.iter().all(|path| path.with_extension("metadata").exists() || is_finished(path)).then_some(paths)
+    paths.iter().all(|path| is_finished(path)).then_some(paths)
 }
 
 /// Copies the stopped node in `data_directory`, and returns the result of `read_shard` for each shard of the copy.
@@ -93,9 +88,8 @@ fn read_shards<T>(data_directory: &Path, copy_directory: &Path, read_shard: impl
     let runtime_directory = tempfile::tempdir().unwrap();
     let shards = [copy_directory.to_owned()].into_iter().chain(find_paths(copy_directory, "shard-"));
     let open_shard = |shard: PathBuf| {
-        let engine_kind = EngineKind::detect_engine(&shard).unwrap().unwrap_or(EngineKind::RocksDb);
         let disk = open_disk_with_engine(
-            engine_kind,
+            EngineKind::Native,
             &shard,
             runtime_directory.path(),
             MEMORY_BYTES,

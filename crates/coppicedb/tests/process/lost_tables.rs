@@ -1,5 +1,6 @@
-//! Every node loses a table file.
+//! Nodes that lose table files.
 
+use crate::bank::Bank;
 use crate::damage::{assert_documents, find_paths, put_documents};
 use crate::harness::{Cluster, wait_until};
 use crate::live_copies::{list_copies, list_lost_keys, list_settled_tables};
@@ -10,13 +11,13 @@ use std::path::{Path, PathBuf};
 
 const MAX_SETUP_ATTEMPT_COUNT: usize = 8;
 
-/// Returns the ids of the documents in each table file that has a list of its keys.
+/// Returns the ids of the documents in each table file that has a key file.
 fn list_documents(data_directory: &Path) -> BTreeMap<PathBuf, BTreeSet<usize>> {
     let mut ids_by_path = BTreeMap::<_, BTreeSet<_>>::new();
     for copy in list_copies(data_directory) {
         ids_by_path.entry(copy.path).or_default().insert(copy.id);
     }
-    ids_by_path.retain(|path, _| ["metadata", "keys"].iter().any(|name| path.with_extension(name).exists()));
+    ids_by_path.retain(|path, _| path.with_extension("keys").exists());
     ids_by_path
 }
 
@@ -31,7 +32,7 @@ fn find_different_tables(cluster: &Cluster) -> Option<[PathBuf; 3]> {
 }
 
 /// Returns a cluster with the documents whose nodes are killed, and have each lost a file of [`find_different_tables`].
-/// Returns `None` if a compaction has started or ended just before the kill, or if all nodes have lost the same key.
+/// Returns `None` if a merge has started or ended just before the kill, or if all nodes have lost the same key.
 fn create_damaged_cluster() -> Option<Cluster> {
     let mut cluster = Cluster::start_default();
     put_documents(cluster.create_client());
@@ -39,7 +40,7 @@ fn create_damaged_cluster() -> Option<Cluster> {
     wait_until("each node has several table files", || find_different_tables(&cluster).is_some());
     (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
     let paths = find_different_tables(&cluster)?;
-    // The input of an interrupted compaction can be obsolete, and its loss would be no damage.
+    // The input of an interrupted merge can be obsolete, and its loss would be no damage.
     cluster.nodes.iter().try_for_each(|node| list_settled_tables(&node.data_dir).map(drop))?;
     paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
     fs::File::options().write(true).open(&paths[2]).unwrap().set_len(10_000).unwrap();
@@ -57,7 +58,7 @@ fn create_damaged_cluster() -> Option<Cluster> {
 #[test]
 fn test_three_nodes_that_each_lose_a_different_table_file_are_salvaged_and_recover_whole() {
     let cluster = (0..MAX_SETUP_ATTEMPT_COUNT).find_map(|_| create_damaged_cluster());
-    let mut cluster = cluster.expect("each setup has met a compaction, or has lost one key on all nodes");
+    let mut cluster = cluster.expect("each setup has met a merge, or has lost one key on all nodes");
 
     let new_cluster = Cluster::start_default();
     let endpoint = &new_cluster.nodes[0].api_url;
@@ -70,4 +71,22 @@ fn test_three_nodes_that_each_lose_a_different_table_file_are_salvaged_and_recov
     cluster.assert_replicas_equal();
     assert!(cluster.sum_metric("coppice_damaged_ranges_total") >= 3.0);
     assert!(cluster.nodes.iter().all(|node| find_paths(&node.data_dir, "damaged-").is_empty()));
+}
+
+#[test]
+fn test_node_that_loses_every_table_file_in_a_kill_of_all_nodes_keeps_its_store() {
+    let mut cluster = Cluster::start_default();
+    put_documents(cluster.create_client());
+    let mut bank = Bank::start_load(|| cluster.create_client());
+    let data_directory = cluster.nodes[0].data_dir.clone();
+    wait_until("the first node has a checkpoint", || cluster.fetch_metric(0, "coppice_checkpoints_total") > 0.0);
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    find_paths(&data_directory, ".table").into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    (0..3).for_each(|index| cluster.spawn_node(index));
+    bank.wait_for_progress();
+    bank.assert_balances(cluster.create_client());
+    assert_documents(cluster.create_client());
+    wait_until("the first node is repaired", || cluster.fetch_metric(0, "coppice_repairs_total") > 0.0);
+    cluster.assert_replicas_equal();
+    assert!(find_paths(&data_directory, "damaged-").is_empty());
 }

@@ -3,7 +3,7 @@
 use crate::bank::{Bank, TABLE_NAME};
 use crate::client::Client;
 use crate::damage::{assert_documents, damage_document, put_documents, spread_documents};
-use crate::harness::{Cluster, Sandbox, get_table_suffix, wait_until};
+use crate::harness::{Cluster, Sandbox, wait_until};
 use crate::live_copies::damage_checkpointed_document;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -197,7 +197,7 @@ fn test_salvage_after_a_kill_under_load_reads_damaged_and_quarantined_data_and_k
     cluster.create_client().call_operation("TransactWriteItems", &payment).unwrap();
     let directories: Vec<_> = cluster.nodes.iter().map(|node| node.data_dir.clone()).collect();
     let acknowledged_ids = kill_during_trades(&mut cluster, ["trades"; 2]);
-    (0..2).for_each(|index| damage_document(&directories[index], get_table_suffix(), index));
+    (0..2).for_each(|index| damage_document(&directories[index], ".table", index));
     fs::create_dir(directories[1].join("damaged-1")).unwrap();
     // As a node does, this moves the store and copies the log.
     let quarantine = directories[1].join("damaged-1");

@@ -2,8 +2,7 @@
 
 use crate::bank::Bank;
 use crate::client::send_get;
-use crate::damage::{assert_documents, find_paths, put_documents};
-use crate::harness::{Cluster, Sandbox, get_table_suffix, wait_until};
+use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -18,32 +17,6 @@ fn test_fail_fast_conflicts_retries_where_the_default_shares_an_item() {
         bank.assert_balances(cluster.create_client());
         assert_eq!(cluster.sum_metric("coppice_shared_writes_total") == 0.0, is_fail_fast);
     }
-}
-
-#[test]
-fn test_native_store_survives_kills_and_the_loss_of_its_tables_and_is_refused_by_rocksdb() {
-    let mut cluster = Cluster::start_in(Sandbox::new(), "--native-store --split-write-rate 50");
-    put_documents(cluster.create_client());
-    let mut bank = Bank::start_load(|| cluster.create_client());
-    let data_directory = cluster.nodes[0].data_dir.clone();
-    wait_until("the first node has a checkpoint", || cluster.fetch_metric(0, "coppice_checkpoints_total") > 0.0);
-    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
-    let arguments = format!(
-        "node --data-dir {} --listen {}",
-        data_directory.display(),
-        cluster.nodes[0].api_url.trim_start_matches("http://")
-    );
-    if get_table_suffix() == ".sst" {
-        cluster.sandbox.expect_failure(&arguments, "start it with --native-store");
-    }
-    find_paths(&data_directory, ".table").into_iter().for_each(|path| std::fs::remove_file(path).unwrap());
-    (0..3).for_each(|index| cluster.spawn_node(index));
-    bank.wait_for_progress();
-    bank.assert_balances(cluster.create_client());
-    assert_documents(cluster.create_client());
-    wait_until("the first node is repaired", || cluster.fetch_metric(0, "coppice_repairs_total") > 0.0);
-    cluster.assert_replicas_equal();
-    assert!(find_paths(&data_directory, "damaged-").is_empty() && find_paths(&data_directory, ".sst").is_empty());
 }
 
 /// Returns a cluster that lost power, and of which two nodes have started again.

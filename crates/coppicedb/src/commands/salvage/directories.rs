@@ -16,7 +16,8 @@ use tempfile::TempDir;
 
 const MEMORY_BYTES: u64 = 64 << 20;
 
-/// The temporary directories through which the data directories are read, and so left unchanged.
+/// The temporary directories through which the data directories are read, and so left unchanged. The store of an
+/// earlier release is converted into its overlay.
 #[derive(Default)]
 pub struct Overlays(Vec<(TempDir, SourceLock)>);
 
@@ -41,9 +42,8 @@ pub fn open_nodes(data_directories: &[PathBuf], overlays: &mut Overlays) -> Resu
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
             let overlay = overlays.add_overlay(&directory)?;
-            let engine_kind = EngineKind::detect_engine(&overlay)?.unwrap_or(EngineKind::RocksDb);
             let disk = open_disk_with_engine(
-                engine_kind,
+                EngineKind::Native,
                 &overlay,
                 runtime_directory.path(),
                 MEMORY_BYTES,
@@ -60,7 +60,9 @@ pub fn open_nodes(data_directories: &[PathBuf], overlays: &mut Overlays) -> Resu
                     }
                 }
                 Err(error @ OpenError::Damaged(_)) => eprintln!("Skipping {}: {error}", directory.display()),
-                Err(error) => bail!("cannot read {}: {error}", directory.display()),
+                Err(error) => {
+                    bail!("cannot read {} through a directory in TMPDIR: {error}", directory.display())
+                }
             }
         }
     }

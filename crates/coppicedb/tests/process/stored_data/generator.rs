@@ -32,8 +32,7 @@ pub fn write_archive(archive_path: &Path) {
 
     let sandbox = &generator.server.sandbox;
     fs::write(sandbox.get_path(MANIFEST_NAME), serde_json::to_vec(&generator.manifest).unwrap()).unwrap();
-    // RocksDB's text log and its options file are not needed, and they name paths of the generating machine.
-    let options = ["--owner=0", "--group=0", "--numeric-owner", "--exclude=LOG*", "--exclude=OPTIONS-*"];
+    let options = ["--owner=0", "--group=0", "--numeric-owner"];
     run_tar(sandbox, "--create", archive_path, &[&options[..], &[DATA_DIRECTORY_NAME, MANIFEST_NAME]].concat());
 }
 

@@ -131,12 +131,12 @@ fn run_tar(sandbox: &Sandbox, mode: &str, archive_path: &Path, arguments: &[&str
 }
 
 /// Checks the whole contents of an archive, and returns whether a transaction in it needed recovery.
-fn check_archive(archive_path: &Path, flags: &str) -> bool {
+fn check_archive(archive_path: &Path) -> bool {
     let sandbox = Sandbox::new();
     run_tar(&sandbox, "--extract", archive_path, &[]);
     let mut manifest: Manifest = serde_json::from_slice(&fs::read(sandbox.get_path(MANIFEST_NAME)).unwrap()).unwrap();
     let moved_from_flag = sandbox.find_moved_from_flag(0);
-    let mut server = Server::start_shards(sandbox, 1, &format!("{moved_from_flag} {flags}"));
+    let mut server = Server::start_shards(sandbox, 1, &moved_from_flag);
     assert_eq!(server.list_partitions(), manifest.partitions);
     let table_names = server.client.call_operation("ListTables", &json!({})).unwrap()["TableNames"].take();
     assert_eq!(table_names, json!([TABLE_NAME]));
@@ -153,7 +153,7 @@ fn check_archive(archive_path: &Path, flags: &str) -> bool {
 
     for shard_count in [2, 1] {
         drop(server.process);
-        server = Server::start_shards(server.sandbox, shard_count, flags);
+        server = Server::start_shards(server.sandbox, shard_count, "");
         wait_until("the replicas are spread over the shards", || {
             ["coppice_shards", "coppice_shards_with_replicas"].map(|name| server.fetch_metric(name))
                 == [shard_count as f64; 2]
@@ -169,16 +169,7 @@ fn test_committed_data_directories_are_read_whole() {
     let archive_paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     assert!(!archive_paths.is_empty());
     for path in archive_paths {
-        assert!(check_archive(&path, ""), "no transaction was recovered in archive={}", path.display());
-    }
-}
-
-#[test]
-fn test_data_directory_of_each_release_is_converted_whole() {
-    for format in ["1", "3", "4", "8-7d50ad21"] {
-        let path =
-            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/data/coppice-0.1.0-format-{format}.tar.gz"));
-        assert!(check_archive(&path, "--native-store"), "no transaction was recovered in archive={}", path.display());
+        assert!(check_archive(&path), "no transaction was recovered in archive={}", path.display());
     }
 }
 
@@ -208,7 +199,7 @@ fn test_status_names_a_kept_store_until_it_is_deleted() {
         &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/data/coppice-0.1.0-format-8.tar.gz"),
         &[],
     );
-    let flags = format!("{} --native-store", sandbox.find_moved_from_flag(0));
+    let flags = sandbox.find_moved_from_flag(0);
     let Server { process, sandbox, .. } = Server::start_shards(sandbox, 1, &flags);
     drop(process);
     // The conversion keeps nothing on a volume that other programs have filled.
@@ -234,7 +225,7 @@ fn test_generated_data_directory_is_read_whole() {
     // The kill races with the second phase of the last transaction, which starts 10 ms after the acknowledgment.
     wait_until("a generated directory has pending intents", || {
         generator::write_archive(&archive_path);
-        check_archive(&archive_path, "")
+        check_archive(&archive_path)
     });
     if let Some(output_path) = env::var_os(OUTPUT_VARIABLE) {
         fs::copy(archive_path, output_path).unwrap();
