@@ -1,6 +1,5 @@
 # docs/guide/containers.md describes the image.
 FROM rust:1.95-bookworm AS build
-RUN apt-get update && apt-get install --yes --no-install-recommends libclang-dev
 WORKDIR /source
 COPY . .
 RUN cargo build --release --locked --package coppicedb && strip --strip-debug target/release/coppice

@@ -40,7 +40,7 @@ lint-links:
 	scripts/check-links
 
 clippy:
-	scripts/with-rocksdb cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --workspace --all-targets -- -D warnings
 
 optimized:
 	@scripts/install-dependencies build
@@ -55,7 +55,7 @@ FORMAT_VERSION = $(shell sed -n 's/^pub const LATEST_FORMAT_VERSION: u32 = \(.*\
 
 data-archive:
 	COPPICE_TEST_ARCHIVE_OUTPUT=$(abspath crates/coppicedb/tests/data)/coppice-$(VERSION)-format-$(FORMAT_VERSION).tar.gz \
-		scripts/with-rocksdb cargo test --workspace --test process test_generated_data_directory
+		cargo test --workspace --test process test_generated_data_directory
 
 format-snapshot:
 	COPPICE_TEST_WRITE_SNAPSHOT=1 cargo test -p coppicedb-storage --test format_snapshots

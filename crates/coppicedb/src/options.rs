@@ -4,8 +4,8 @@ use crate::certificates::parse_tls_name;
 use crate::process::{count_cores, get_memory_limit_bytes};
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum, builder::BoolishValueParser, value_parser};
+use coppicedb_disk::{Compression, TableIo, TableSettings};
 use coppicedb_protocol::{ClusterSettings, PeerAddress};
-use coppicedb_rocksdb::{Compression, TableIo, TableSettings};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
@@ -168,7 +168,7 @@ impl SharedOptions {
     }
 
     pub fn get_runtime_directory(&self) -> PathBuf {
-        self.runtime_dir.clone().unwrap_or_else(coppicedb_rocksdb::get_default_runtime_directory)
+        self.runtime_dir.clone().unwrap_or_else(coppicedb_disk::get_default_runtime_directory)
     }
 
     /// Returns the threads of each of `node_count` nodes on this machine.

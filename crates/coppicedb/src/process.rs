@@ -24,7 +24,7 @@ pub fn install_panic_hook() {
     }));
 }
 
-/// Ends the process. Unlike `std::process::exit`, it does not run RocksDB's static destructors under running threads.
+/// Ends the process. Unlike `std::process::exit`, it runs no exit handler of a C library under running threads.
 pub fn exit_immediately(status: i32) -> ! {
     // The instrumented binary of scripts/build-optimized would write its profile in an exit handler.
     #[cfg(instrumented)]

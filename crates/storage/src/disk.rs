@@ -1,4 +1,4 @@
-//! The interfaces to the machine. `coppicedb-rocksdb` implements them for a real disk, [`crate::memory`] in memory.
+//! The interfaces to the machine. `coppicedb-disk` implements them for a real disk, [`crate::memory`] in memory.
 
 use std::io;
 use std::ops::Range;

@@ -16,9 +16,6 @@ pub enum OpenError {
         /// The highest version that this release reads.
         supported_version: u32,
     },
-    /// Another storage engine wrote the directory. It is intact and must not be modified.
-    #[error("{0}")]
-    OtherEngine(String),
     /// The environment refused an operation. The data can be intact.
     #[error("{0}")]
     Io(String),

@@ -1,4 +1,4 @@
-//! Conversions of the old stores in `tests/stores`, which `crates/rocksdb/tests/conversion.rs` has written.
+//! Conversions of the old stores in `tests/stores`, which `crates/disk/tests/conversion.rs` has written.
 
 mod crashes;
 mod damage;

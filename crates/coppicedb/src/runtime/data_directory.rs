@@ -5,11 +5,11 @@
 
 use crate::process::lower_thread_priority;
 use anyhow::{Context, Result, anyhow};
-use coppicedb_node::summarize_truncated_records;
-use coppicedb_rocksdb::{
-    DiskBudget, EngineKind, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME,
-    TableSettings, can_replace_store,
+use coppicedb_disk::{
+    DiskBudget, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, REPLACED_MARKER_NAME, STORE_DIRECTORY_NAME, TableSettings,
+    can_replace_store,
 };
+use coppicedb_node::summarize_truncated_records;
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -28,14 +28,7 @@ pub fn open_storage(
     let open_disk = || {
         let open = || {
             lower_thread_priority();
-            coppicedb_rocksdb::open_disk_with_engine(
-                EngineKind::Native,
-                data_directory,
-                runtime_directory,
-                memory_bytes,
-                settings,
-                Arc::clone(budget),
-            )
+            coppicedb_disk::open_disk(data_directory, runtime_directory, memory_bytes, settings, Arc::clone(budget))
         };
         thread::scope(|scope| scope.spawn(open).join().expect("a panic ends the process"))
     };

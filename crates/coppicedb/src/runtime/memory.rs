@@ -22,7 +22,7 @@ const MIN_PURGE_KIB: libc::c_long = 64;
 const STEP_BYTES: usize = 2 << 20;
 /// The allocator gives each size class whole chunks of this size, and takes any free one that it has used before.
 const ALLOCATOR_CHUNK_BYTES: usize = 32 << 20;
-/// RocksDB allocates from glibc, which would give each prefetch thread an arena that keeps megabytes of free memory.
+/// zstd allocates from glibc, which would give each prefetch thread an arena that keeps megabytes of free memory.
 #[cfg(target_env = "gnu")]
 const MAX_LIBC_ARENA_COUNT: i32 = 2;
 

@@ -55,9 +55,9 @@ use api_certificate::{ApiCertificate, register_reload_flag};
 use api_thread::{Acceptor, ApiThread};
 use coppicedb_api::ServerConfig;
 use coppicedb_budget::Budget;
+use coppicedb_disk::DiskBudget;
 use coppicedb_node::{NodeConfig, ShardConfig, combine_restart_checks};
 use coppicedb_partition::ConflictRule;
-use coppicedb_rocksdb::DiskBudget;
 use coppicedb_rpc::{ClusterKey, PeerAcceptor};
 use coppicedb_storage::Opened;
 use shard_directories::{count_stored_shards, get_shard_directory};
@@ -239,7 +239,7 @@ fn open_storages(
         data_directory::open_storage(&directory, &runtime_directory, memory_bytes, settings, budget)
     };
     let directories = Vec::from_iter((0..shard_count).map(|index| get_shard_directory(&options.data_dir, index)));
-    coppicedb_rocksdb::convert_stores(&directories, memory_bytes)
+    coppicedb_disk::convert_stores(&directories, memory_bytes)
         .map_err(|error| data_directory::explain_error(&options.data_dir, error))?;
     let mut storages = vec![open_storage(0)?];
     storages.extend(thread::scope(|scope| {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: every directory that exists is opened, whatever `--threads` is.
 
-use coppicedb_rocksdb::QUARANTINE_PREFIX;
+use coppicedb_disk::QUARANTINE_PREFIX;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 

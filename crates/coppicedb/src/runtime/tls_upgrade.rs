@@ -2,7 +2,7 @@
 
 use super::previous_address::read_bound_address;
 use anyhow::{Context, Result, ensure};
-use coppicedb_rocksdb::{StoredFormat, read_stored_format};
+use coppicedb_disk::{StoredFormat, read_stored_format};
 use std::path::Path;
 
 /// Releases with a lower directory version served plain HTTP unless they had a certificate.

@@ -11,7 +11,7 @@ const VALUE_BYTES: usize = 100_000;
 
 #[test]
 fn test_empty_disk_is_filled_with_files_although_its_node_is_killed_meanwhile() {
-    let mut cluster = Cluster::start_in(Sandbox::new(), "--split-size 1GB --split-write-rate 1000000 --native-store");
+    let mut cluster = Cluster::start_in(Sandbox::new(), "--split-size 1GB --split-write-rate 1000000");
     cluster.wait_until_healthy();
     let mut client = crate::client::Client::new(vec![cluster.nodes[0].api_url.clone()]);
     client.create_table(TABLE_NAME);

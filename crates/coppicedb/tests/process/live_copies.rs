@@ -1,10 +1,10 @@
 //! Damages the copy of a document that its replica reads, and not only one that a migration has left behind.
 
 use crate::damage::{build_text, find_paths};
+use coppicedb_disk::{TableIo, open_disk};
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::{Column, GroupId, LogIndex, MonotonicTime, Term};
-use coppicedb_rocksdb::{EngineKind, TableIo, open_disk_with_engine};
 use coppicedb_storage::{Opened, Storage, StorageConfig};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -88,14 +88,7 @@ fn read_shards<T>(data_directory: &Path, copy_directory: &Path, read_shard: impl
     let runtime_directory = tempfile::tempdir().unwrap();
     let shards = [copy_directory.to_owned()].into_iter().chain(find_paths(copy_directory, "shard-"));
     let open_shard = |shard: PathBuf| {
-        let disk = open_disk_with_engine(
-            EngineKind::Native,
-            &shard,
-            runtime_directory.path(),
-            MEMORY_BYTES,
-            TableIo::Buffered,
-            Default::default(),
-        );
+        let disk = open_disk(&shard, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
         Storage::open(disk.unwrap(), StorageConfig::from_memory_budget(MEMORY_BYTES)).unwrap()
     };
     shards.map(open_shard).map(read_shard).collect()

@@ -1,12 +1,12 @@
 //! Opens the data directories that a salvage reads.
 
 use anyhow::{Context, Result, bail, ensure};
+use coppicedb_disk::{
+    KEPT_DIRECTORY_NAME, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo,
+    create_overlay, open_disk,
+};
 use coppicedb_node::{Node, NodeConfig, summarize_truncated_records};
 use coppicedb_protocol::MonotonicTime;
-use coppicedb_rocksdb::{
-    EngineKind, KEPT_DIRECTORY_NAME, LOG_DIRECTORY_NAME, QUARANTINE_PREFIX, STORE_DIRECTORY_NAME, SourceLock, TableIo,
-    create_overlay, open_disk_with_engine,
-};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -42,14 +42,8 @@ pub fn open_nodes(data_directories: &[PathBuf], overlays: &mut Overlays) -> Resu
         ensure!(has_storage(data_directory), "{} is not the --data-dir of a node", data_directory.display());
         for directory in list_storage_directories(data_directory)? {
             let overlay = overlays.add_overlay(&directory)?;
-            let disk = open_disk_with_engine(
-                EngineKind::Native,
-                &overlay,
-                runtime_directory.path(),
-                MEMORY_BYTES,
-                TableIo::Buffered,
-                Default::default(),
-            );
+            let disk =
+                open_disk(&overlay, runtime_directory.path(), MEMORY_BYTES, TableIo::Buffered, Default::default());
             let config = StorageConfig::from_memory_budget(MEMORY_BYTES);
             match disk.and_then(|disk| Storage::open_with_truncation(disk, config, summarize_truncated_records)) {
                 Ok(Opened { storage, recovery, .. }) => {
