@@ -31,6 +31,8 @@ pub struct StoreConfig {
     pub min_skipped_entry_count: u64,
     /// The size of a merge's reads. One step of a merge consumes about as much.
     pub merge_read_bytes: usize,
+    /// The free space below which the node refuses writes. Overwritten values are merged before they take it.
+    pub reserved_disk_bytes: u64,
     /// See [`Compression`].
     pub compression: Compression,
 }
@@ -46,6 +48,7 @@ impl Default for StoreConfig {
             max_delta_count: 8,
             min_skipped_entry_count: 4_096,
             merge_read_bytes: 256 << 10,
+            reserved_disk_bytes: 0,
             compression: Compression::default(),
         }
     }
@@ -65,6 +68,7 @@ impl StoreConfig {
             max_delta_count: rng.usize(2..=8),
             min_skipped_entry_count: rng.u64(4..64),
             merge_read_bytes: 64 << rng.u32(..10),
+            reserved_disk_bytes: 0,
             compression: if rng.bool() { Compression::Always } else { Compression::Never },
         }
     }

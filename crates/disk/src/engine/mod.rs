@@ -45,7 +45,8 @@ pub(crate) fn open_engine(
         lost_key_bytes: config.write_buffer_bytes.clamp(8 * MIB, 32 * MIB),
     };
     let metadata_copy = Box::new(MetadataCopy::new(&data_directory.join(LOG_DIRECTORY_NAME)));
-    let store_config = StoreConfig { compression, ..StoreConfig::default() };
+    let reserved_disk_bytes = directory.files.reserved_bytes;
+    let store_config = StoreConfig { compression, reserved_disk_bytes, ..StoreConfig::default() };
     let stores = StoreSet::open(directory.clone(), metadata_copy, store_config, memory_limits)
         .map_err(|error| name_directory(error, &path))?;
     directory.finish_start();

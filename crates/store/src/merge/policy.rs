@@ -18,6 +18,8 @@ use crate::{Compression, StoreConfig, StoreLayout};
 const USED_SHARES: [f64; 4] = [0.3, 0.5, 0.6, 0.85];
 /// The most that a shard's deltas may hold, as a share of its bases.
 const DELTA_LIMITS: [f64; 4] = [0.5, 0.25, 0.25, 0.12];
+/// That limit falls to this share as the free space nears [`StoreConfig::reserved_disk_bytes`].
+const MIN_DELTA_LIMIT: f64 = 1.0 / 16.0;
 /// The factor of [`StoreConfig::checkpoint_table_count`].
 const CHECKPOINT_FACTORS: [f64; 4] = [1.5, 1.0, 1.0, 1.0];
 /// A slice of which deletions would free this share gets new bases.
@@ -59,8 +61,10 @@ impl MergeConditions {
         values[index] + progress.clamp(0.0, 1.0) * (values[index + 1] - values[index])
     }
 
-    fn compute_delta_limit(&self) -> f64 {
-        self.interpolate_values(DELTA_LIMITS)
+    fn compute_delta_limit(&self, config: &StoreConfig) -> f64 {
+        let available_bytes = self.usage.free_bytes.saturating_sub(config.reserved_disk_bytes);
+        let available_share = available_bytes as f64 / self.used_bytes.max(1) as f64;
+        self.interpolate_values(DELTA_LIMITS).min(available_share.max(MIN_DELTA_LIMIT))
     }
 
     /// Returns `table_count` over the number of checkpoint tables that starts their merge.
@@ -104,7 +108,7 @@ pub fn measure_backlog<'a>(
     let checkpoint_count = layouts.clone().map(|layout| layout.get_checkpoint_tables().len()).max().unwrap_or(0);
     let slices = layouts.clone().flat_map(StoreLayout::get_slices);
     let delta_count = slices.clone().map(|slice| slice.get_deltas().len()).max().unwrap_or(0);
-    let size_backlog = measure_delta_share(slices, config) / conditions.compute_delta_limit();
+    let size_backlog = measure_delta_share(slices, config) / conditions.compute_delta_limit(config);
     MergeBacklog {
         checkpoint_backlog: conditions.measure_checkpoint_backlog(checkpoint_count, config),
         slice_backlog: (delta_count as f64 / (config.max_delta_count + 1) as f64).max(size_backlog.min(1.75)),
@@ -178,10 +182,10 @@ pub fn choose_merge<'a>(
             shares.push((measure_delta_share([slice], config), store, slice_index));
         }
     }
-    let size_urgency = shard_share / conditions.compute_delta_limit();
+    let size_urgency = shard_share / conditions.compute_delta_limit(config);
     if size_urgency > 1.0 {
         // A slice below the mean would be rewritten for little gain, while a busy store has the excess.
-        shares.retain(|(share, ..)| *share >= conditions.compute_delta_limit());
+        shares.retain(|(share, ..)| *share >= conditions.compute_delta_limit(config));
         shares.sort_by(|left, right| right.0.total_cmp(&left.0));
         candidates.extend(shares.into_iter().map(|(_, store, slice_index)| {
             let kind = MergeKind::Base { slice_index, purpose: IoPurpose::SliceMerge };

@@ -244,3 +244,16 @@ fn test_ample_space_is_traded_for_fewer_merges() {
     });
     assert!(ample < half_full * 4 / 5 && half_full < full * 9 / 10, "merged_bytes={:?}", [ample, half_full, full]);
 }
+
+#[test]
+fn test_overwritten_values_are_merged_before_they_take_the_disk_reserve() {
+    const ITEM_COUNT: u32 = 7_000;
+    let mut store = create_store();
+    (store.conditions.used_bytes, store.config.compression) = (0, Compression::Never);
+    let mut rng = Rng::with_seed(0);
+    write_items(&mut store, (0..ITEM_COUNT).chain((0..9_000).map(|_| rng.u32(..ITEM_COUNT))), Some(&[1; VALUE_BYTES]));
+    let size_bytes = store.sum_table_bytes();
+    store.config.reserved_disk_bytes = store.conditions.usage.free_bytes;
+    store.run_due_merges();
+    assert!(store.sum_table_bytes() < size_bytes * 9 / 10, "size_bytes={size_bytes}, then {}", store.sum_table_bytes());
+}
