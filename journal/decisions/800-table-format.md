@@ -4,7 +4,7 @@
 
 With data of ten times the memory, a checkpoint took 3.5 µs for each KB and a compaction 4.1, where a bare merge in C took 0.68. RocksDB also
 made us read each new table back to copy its keys. The goal was at most 1.5 µs for each KB, and 20 µs for a cold read in a batch of four.
-[store-tables.md](../../docs/internals/store-tables.md) describes the format.
+[store.md](../../docs/internals/store.md) describes the format.
 
 ## Measurements
 

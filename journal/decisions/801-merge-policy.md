@@ -4,7 +4,7 @@
 
 Merges took 13 of a request's 142 µs with data of ten times the memory, and RocksDB's levels made the [tiered slices](422-tiered-slices.md)
 need moves between levels that wrote nothing but a manifest. With our own tables a slice is a list, and the policy can be stated directly.
-[store-tables.md](../../docs/internals/store-tables.md#merges) has the rules.
+[store.md](../../docs/internals/store.md#merges) has the rules.
 
 ## Measurements
 
