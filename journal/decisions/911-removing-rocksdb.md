@@ -9,7 +9,7 @@
 | The 124 process tests | One failed, because it looked for RocksDB's `.metadata` files. Three that had timed out earlier passed. |
 | The guarantees on six nodes under faults, and the 89 client tests | Passed |
 | The scripts that reproduce 17 earlier storage and salvage bugs, adapted to the new file names | All but that of bug 110 passed. That bug is in the write buffer, and not in either engine. |
-| Four nodes of release 0.1.0 with two shards and 450 MB each, killed under transactions with a backup running | Each conversion was then killed at its first, second and later syncs, 13 to 52 times a node. All 23,970 acknowledged items were intact, no transaction was partial, and a restore of the continued backup equalled the table. The old release refused the directory after every kill from the exchange on. |
+| Four nodes of release 0.1.0 with two shards and 450 MB each, killed under transactions with a backup running | Each conversion was then killed at its first, second and later syncs, 13 to 52 times a node. All 23,970 acknowledged items were intact, no transaction was partial, and a restore of the continued backup equalled the table. On one node we also started the old release after every kill from the exchange on, and it refused the directory. |
 
 ## Decisions
 
@@ -30,6 +30,6 @@ A shard on a small or shared volume could therefore refuse writes while up to ha
 
 ## What went away
 
-RocksDB, its seven C++ adapters, the compaction policy, the second table reader and the repair of its files. The build needs a C compiler, and no C++ compiler or libclang.
+RocksDB, its six C++ adapters, the compaction policy, the second table reader and the repair of its files. The build needs a C compiler, and no C++ compiler or libclang.
 [Entry 910](910-tests-of-rocksdb-on-the-native-store.md) maps the deleted tests to their replacements. The parent of the commit "Remove RocksDB, and rename its crate to disk" is the last
 one that can write the converter's test archives.
