@@ -30,7 +30,7 @@ fn test_flipped_bit_costs_at_most_the_keys_of_its_block_and_its_table_is_rewritt
     let fixture = Fixture::new();
     let size_bytes = measure_file(&fixture.get_newest_table());
     let tail_offset = fixture.find_table_record(&fixture.get_newest_table()).data_bytes;
-    for offset in (0..tail_offset).step_by(7_919).chain((tail_offset..size_bytes).rev().step_by(23)) {
+    let check_offset = &|offset: u64| {
         let fixture = Fixture::new();
         let table_path = fixture.get_newest_table();
         flip_bit(&table_path, offset);
@@ -43,7 +43,14 @@ fn test_flipped_bit_costs_at_most_the_keys_of_its_block_and_its_table_is_rewritt
         wait_until(&mut opened, |_| !table_path.exists());
         drop(opened);
         assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage), "offset={offset}");
-    }
+    };
+    let offsets = Vec::from_iter((0..tail_offset).step_by(7_919).chain((tail_offset..size_bytes).rev().step_by(23)));
+    // Most cases wait for the next round of a merge thread.
+    std::thread::scope(|scope| {
+        for offsets in offsets.chunks(12) {
+            scope.spawn(move || offsets.iter().copied().for_each(check_offset));
+        }
+    });
 }
 
 #[test]
