@@ -41,6 +41,7 @@ lint-links:
 
 clippy:
 	cargo clippy --workspace --all-targets -- -D warnings
+	cargo clippy --package coppicedb-controller --features next-version -- -D warnings
 
 optimized:
 	@scripts/install-dependencies build
