@@ -31,5 +31,5 @@ A shard on a small or shared volume could therefore refuse writes while up to ha
 ## What went away
 
 RocksDB, its six C++ adapters, the compaction policy, the second table reader and the repair of its files. The build needs a C compiler, and no C++ compiler or libclang.
-[Entry 910](910-tests-of-rocksdb-on-the-native-store.md) maps the deleted tests to their replacements. The parent of the commit "Remove RocksDB, and rename its crate to disk" is the last
-one that can write the converter's test archives.
+[Entry 910](910-tests-of-rocksdb-on-the-native-store.md) maps the deleted tests to their replacements. Commit 60d5f747 is the last whose nodes run either engine, chosen with `--native-store`.
+Its `crates/rocksdb/tests/rocksdb_conversion.rs` writes the converter's test archives.
