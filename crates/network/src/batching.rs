@@ -90,6 +90,8 @@ pub(crate) struct Batching {
     next_batch_at: MonotonicTime,
     /// The queueing delays of the frames of the current turn.
     pub frame_delays: Vec<Duration>,
+    /// Frames wait at their trunks, so a flush delay would only add to that.
+    pub has_trunks: bool,
 }
 
 impl Batching {
@@ -101,6 +103,7 @@ impl Batching {
             sampled_at: MonotonicTime(0),
             next_batch_at: MonotonicTime(0),
             frame_delays: Vec::new(),
+            has_trunks: false,
         }
     }
 
@@ -183,7 +186,7 @@ impl Batching {
         if now < self.next_batch_at {
             return false;
         }
-        self.next_batch_at = now + self.get_batch_interval(node_count);
+        self.next_batch_at = if self.has_trunks { now } else { now + self.get_batch_interval(node_count) };
         true
     }
 

@@ -59,6 +59,12 @@ pub struct BatchingConfig {
     pub grid_frames_per_column: f64,
     /// In a larger cluster, a frame goes through the grid unless a direct connection is already open.
     pub max_mesh_node_count: usize,
+    /// A shard that sends this many messages a second sends them on the trunks of its process.
+    pub min_trunk_message_rate: f64,
+    /// In a cluster of few processes, two of them have several trunks, so that each shard owns about this many.
+    pub min_trunks_per_shard: usize,
+    /// The least time between two writes to a trunk. Queueing lengthens it.
+    pub min_trunk_write_interval: Duration,
 }
 
 impl Default for BatchingConfig {
@@ -69,6 +75,9 @@ impl Default for BatchingConfig {
             max_flush_delay: Duration::from_millis(30),
             grid_frames_per_column: 1.25,
             max_mesh_node_count: 200,
+            min_trunk_message_rate: 5_000.0,
+            min_trunks_per_shard: 2,
+            min_trunk_write_interval: Duration::from_micros(500),
         }
     }
 }
@@ -90,6 +99,8 @@ pub struct PeerCounters {
     pub delayed_flush_count: u64,
     /// Frames that this node sent through the grid.
     pub grid_frame_count: u64,
+    /// Frames that this node sent on a trunk of its process.
+    pub trunk_frame_count: u64,
     /// Frames that reported this node as saturated, so that their receiver sends it fewer.
     pub saturation_report_count: u64,
     /// Probes and their replies that got no frame of their own, because one of the two nodes is saturated.

@@ -21,6 +21,8 @@ mod interface;
 mod links;
 mod multiplexer;
 mod network;
+mod trunks;
+mod write_queue;
 
 pub use frame::{Deadline, FIRST_HEADER_VERSION, HEADER_BYTES, Header, LinkMessage, RelayPurpose};
 pub use interface::{BatchingConfig, NetworkEvent, Payload, PeerCounters, Sender, TrafficClass};

@@ -2,15 +2,22 @@
 //!
 //! All frames for a remote shard leave on one connection, which the local shard with the same index owns, modulo the
 //! number of shards. So each shard writes once a turn for each peer process, reads only its own frames, and exchanges
-//! frames with its counterparts without another thread. Frames between local shards use no connection. A payload is a
-//! frame and one byte with the index of its source. See `journal/decisions/461-shards.md`.
+//! frames with its counterparts without another thread. Frames between local shards use no connection. See
+//! `journal/decisions/461-shards.md`. A busy shard of a large cluster uses fewer connections; see [`crate::trunks`].
 //!
-//! Invariants: the frames from one shard to another take one path, so they stay in order. The end of a connection is
-//! reported to every shard that has sent on it, and to its owner after its last frame.
+//! A payload is a frame and three bytes: the index of its destination, that of the last active shard of its source's
+//! process, and that of its source.
+//!
+//! Invariants: the frames from one shard to another take one path, so they stay in order unless their trunk changes. The
+//! end of a connection is reported to every shard that has sent or received on it, after its last frame.
 
-use coppicedb_protocol::{PeerAddress, format_shard_address, parse_shard_address};
+use crate::trunks::{Trunk, Trunks};
+use crate::write_queue::WriteQueue;
+use crate::{BatchingConfig, Network};
+use coppicedb_protocol::{MonotonicTime, PeerAddress, format_shard_address, parse_shard_address};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 /// A message between two shards of a process. The messages from one shard to another must be delivered in order.
 pub struct ShardMessage {
@@ -23,6 +30,8 @@ enum Body {
     Deliver { source: PeerAddress, frame: Vec<u8> },
     /// A payload for a connection of the receiver.
     Transmit { destination: PeerAddress, payload: Vec<u8> },
+    /// A payload for the receiver, from the source's connection to `peer`.
+    Receive { peer: PeerAddress, payload: Vec<u8> },
     /// The source's connection to this address has ended.
     Disconnect(PeerAddress),
     /// The source's connections that have a backlog.
@@ -43,10 +52,32 @@ pub enum PeerEvent<'a> {
 /// What a shard knows of another process.
 #[derive(Default)]
 struct RemoteProcess {
-    /// The shards with which this one has exchanged frames since its inbound connection last ended.
+    /// The shards with which this one has exchanged frames since a connection of `carrier_indexes` last ended.
     contacts: BTreeMap<u8, PeerAddress>,
-    /// The shard that owns the connection on which that process's frames for this shard arrive.
-    inbound_index: Option<u8>,
+    /// The shards whose connections can have carried frames between this shard and any of `contacts`.
+    carrier_indexes: BTreeSet<u8>,
+    /// By its latest payload, or 0. A trunk that ends is therefore not used again until that process answers.
+    active_shard_count: usize,
+}
+
+impl RemoteProcess {
+    fn add_contact(&mut self, process_address: &str, index: u8) -> &PeerAddress {
+        self.contacts.entry(index).or_insert_with(|| format_shard_address(process_address, index))
+    }
+}
+
+fn find_process<'a>(processes: &'a mut FxHashMap<PeerAddress, RemoteProcess>, address: &str) -> &'a mut RemoteProcess {
+    if !processes.contains_key(address) {
+        processes.insert(address.into(), RemoteProcess::default());
+    }
+    processes.get_mut(address).expect("the entry was inserted")
+}
+
+fn add_user(users: &mut FxHashMap<PeerAddress, BTreeSet<u8>>, peer: &PeerAddress, index: u8) {
+    match users.get_mut(peer) {
+        Some(indexes) => drop(indexes.insert(index)),
+        None => drop(users.insert(peer.clone(), [index].into())),
+    }
 }
 
 /// Maps one shard's frames to the connections of its process.
@@ -57,10 +88,15 @@ pub struct Multiplexer {
     owner_count: usize,
     /// By process address.
     remote_processes: FxHashMap<PeerAddress, RemoteProcess>,
-    /// For each connection of this shard, the other shards that have sent on it.
+    /// For each connection of this shard, the other shards that have sent or received on it.
     connection_users: FxHashMap<PeerAddress, BTreeSet<u8>>,
     /// The backlogged connections of each shard that has any.
     backlogs: BTreeMap<u8, Vec<PeerAddress>>,
+    trunks: Trunks,
+    /// Since the last call of [`Self::observe_load`].
+    trunk_frame_count: u64,
+    write_interval: Duration,
+    write_queue: WriteQueue,
     payloads: Vec<(PeerAddress, Vec<u8>)>,
     messages: Vec<(u8, ShardMessage)>,
 }
@@ -68,11 +104,15 @@ pub struct Multiplexer {
 impl Multiplexer {
     /// Creates the multiplexer of the shard at `address`. The first `owner_count` shards of its process own
     /// connections.
-    pub fn new(address: PeerAddress, owner_count: usize) -> Self {
+    pub fn new(address: PeerAddress, owner_count: usize, config: BatchingConfig) -> Self {
         assert!(owner_count > 0, "a process needs a shard that owns connections");
         let (process_address, shard_index) = parse_shard_address(&address);
         Self {
             process_address: process_address.into(),
+            trunks: Trunks::new(config, process_address.into(), owner_count),
+            trunk_frame_count: 0,
+            write_interval: Duration::ZERO,
+            write_queue: WriteQueue::default(),
             shard_index,
             address,
             owner_count,
@@ -84,16 +124,36 @@ impl Multiplexer {
         }
     }
 
+    /// Adapts to the load of the shard's `network`, and returns the least time between two writes to a connection.
+    pub fn observe_load(&mut self, network: &mut Network, now: MonotonicTime) -> Duration {
+        self.trunks.observe_load(network.get_counters().sent_message_count, network.get_map(), now);
+        self.write_interval = self.trunks.get_write_interval(network.get_queueing_delay());
+        network.observe_trunks(!self.write_interval.is_zero(), std::mem::take(&mut self.trunk_frame_count));
+        self.write_interval
+    }
+
+    /// Returns the time at which [`Self::take_output`] has a payload that waits for its connection's next write.
+    pub fn get_next_write(&self) -> Option<MonotonicTime> {
+        self.write_queue.get_next_write()
+    }
+
     /// Queues a frame of this shard.
-    pub fn send_frame(&mut self, destination: PeerAddress, mut frame: Vec<u8>) {
+    pub fn send_frame(&mut self, mut destination: PeerAddress, mut frame: Vec<u8>) {
         let (process_address, destination_index) = parse_shard_address(&destination);
         if process_address == &*self.process_address {
             return self.send_message(destination_index, Body::Deliver { source: self.address.clone(), frame });
         }
-        let contacts = &mut self.find_process(process_address).contacts;
-        contacts.entry(destination_index).or_insert_with(|| destination.clone());
-        frame.push(self.shard_index);
-        let owner_index = (usize::from(destination_index) % self.owner_count) as u8;
+        let process = find_process(&mut self.remote_processes, process_address);
+        process.contacts.entry(destination_index).or_insert_with(|| destination.clone());
+        let trunk = self.trunks.choose_trunk(process_address, process.active_shard_count, destination_index);
+        if let Some(Trunk { remote_index, .. }) = trunk {
+            self.trunk_frame_count += 1;
+            process.carrier_indexes.insert(remote_index);
+            destination = process.add_contact(process_address, remote_index).clone();
+        }
+        frame.extend([destination_index, (self.owner_count - 1) as u8, self.shard_index]);
+        let owner_index =
+            trunk.map_or((usize::from(destination_index) % self.owner_count) as u8, |trunk| trunk.owner_index);
         if owner_index == self.shard_index {
             self.payloads.push((destination, frame));
         } else {
@@ -103,23 +163,33 @@ impl Multiplexer {
 
     /// Handles a payload that arrived on this shard's connection to `peer`.
     pub fn handle_payload(&mut self, peer: &PeerAddress, payload: &[u8], mut handle_event: impl FnMut(PeerEvent<'_>)) {
-        let Some((&source_index, frame)) = payload.split_last() else { return };
+        let Some((frame, &[destination_index, last_index, source_index])) = payload.split_last_chunk() else { return };
+        // The network refuses a frame for a shard that is no longer active, like any other that is misdirected.
+        if destination_index != self.shard_index && usize::from(destination_index) < self.owner_count {
+            add_user(&mut self.connection_users, peer, destination_index);
+            return self.send_message(destination_index, Body::Receive { peer: peer.clone(), payload: payload.into() });
+        }
         let (process_address, peer_index) = parse_shard_address(peer);
-        let process = self.find_process(process_address);
-        process.inbound_index = Some(peer_index);
-        let format_source = || format_shard_address(process_address, source_index);
-        handle_event(PeerEvent::Frame(process.contacts.entry(source_index).or_insert_with(format_source), frame));
+        let process = find_process(&mut self.remote_processes, process_address);
+        process.carrier_indexes.insert(peer_index);
+        process.active_shard_count = usize::from(last_index) + 1;
+        handle_event(PeerEvent::Frame(process.add_contact(process_address, source_index), frame));
     }
 
     /// Handles the end of this shard's connection to `peer`, or a failed dial.
-    pub fn handle_disconnect(&mut self, peer: &PeerAddress, mut handle_event: impl FnMut(PeerEvent<'_>)) {
-        handle_event(PeerEvent::Disconnect(peer));
+    pub fn handle_disconnect(&mut self, peer: &PeerAddress, handle_event: impl FnMut(PeerEvent<'_>)) {
         for user_index in self.connection_users.remove(peer).unwrap_or_default() {
             self.send_message(user_index, Body::Disconnect(peer.clone()));
         }
+        self.report_disconnect(peer, handle_event);
+    }
+
+    /// Reports the shards whose frames can have been lost with a connection of the process to `peer`.
+    fn report_disconnect(&mut self, peer: &PeerAddress, mut handle_event: impl FnMut(PeerEvent<'_>)) {
+        handle_event(PeerEvent::Disconnect(peer));
         let (process_address, peer_index) = parse_shard_address(peer);
-        let process = self.find_process(process_address);
-        if process.inbound_index == Some(peer_index) {
+        let process = find_process(&mut self.remote_processes, process_address);
+        if process.carrier_indexes.contains(&peer_index) {
             let contacts = std::mem::take(process).contacts;
             for contact in contacts.values().filter(|&contact| contact != peer) {
                 handle_event(PeerEvent::Disconnect(contact));
@@ -132,7 +202,8 @@ impl Multiplexer {
         match message.body {
             Body::Deliver { source, frame } => handle_event(PeerEvent::Frame(&source, &frame)),
             Body::Transmit { destination, payload } => self.payloads.push((destination, payload)),
-            Body::Disconnect(peer) => handle_event(PeerEvent::Disconnect(&peer)),
+            Body::Receive { peer, payload } => self.handle_payload(&peer, &payload, handle_event),
+            Body::Disconnect(peer) => self.report_disconnect(&peer, handle_event),
             Body::Backlog(peers) => handle_event(self.replace_backlog(message.source_index, peers)),
         }
     }
@@ -149,14 +220,17 @@ impl Multiplexer {
     }
 
     /// Appends the payloads for this shard's connections, and the messages for other shards with their indexes.
-    pub fn take_output(&mut self, payloads: &mut Vec<(PeerAddress, Vec<u8>)>, messages: &mut Vec<(u8, ShardMessage)>) {
+    pub fn take_output(
+        &mut self,
+        now: MonotonicTime,
+        payloads: &mut Vec<(PeerAddress, Vec<u8>)>,
+        messages: &mut Vec<(u8, ShardMessage)>,
+    ) {
+        self.write_queue.exchange_payloads(&mut self.payloads, self.write_interval, now);
         // A user is recorded only now, because a disconnect since its message arrived concerned an earlier connection.
         for (destination, payload) in &self.payloads {
             if let Some(&source_index) = payload.last().filter(|&&index| index != self.shard_index) {
-                match self.connection_users.get_mut(destination) {
-                    Some(users) => drop(users.insert(source_index)),
-                    None => drop(self.connection_users.insert(destination.clone(), [source_index].into())),
-                }
+                add_user(&mut self.connection_users, destination, source_index);
             }
         }
         payloads.append(&mut self.payloads);
@@ -167,17 +241,25 @@ impl Multiplexer {
         self.messages.push((receiver_index, ShardMessage { source_index: self.shard_index, body }));
     }
 
-    fn find_process(&mut self, process_address: &str) -> &mut RemoteProcess {
-        if !self.remote_processes.contains_key(process_address) {
-            self.remote_processes.insert(process_address.into(), RemoteProcess::default());
-        }
-        self.remote_processes.get_mut(process_address).expect("the entry was inserted")
-    }
-
     fn replace_backlog(&mut self, shard_index: u8, peers: Vec<PeerAddress>) -> PeerEvent<'static> {
         self.backlogs.insert(shard_index, peers);
         self.backlogs.retain(|_, peers| !peers.is_empty());
-        PeerEvent::Backlog(self.backlogs.values().flatten().cloned().collect())
+        let mut addresses = Vec::new();
+        for peer in self.backlogs.values().flatten() {
+            addresses.push(peer.clone());
+            let (process_address, peer_index) = parse_shard_address(peer);
+            if let Some(RemoteProcess { contacts, active_shard_count, .. }) = self.remote_processes.get(process_address)
+            {
+                let has_trunk = |index| {
+                    self.trunks
+                        .choose_trunk(process_address, *active_shard_count, index)
+                        .is_some_and(|trunk| trunk.remote_index == peer_index)
+                };
+                addresses
+                    .extend(contacts.iter().filter(|contact| has_trunk(*contact.0)).map(|contact| contact.1.clone()));
+            }
+        }
+        PeerEvent::Backlog(addresses)
     }
 }
 
@@ -197,7 +279,9 @@ mod tests {
 
     impl Process {
         fn new(address: &str, shard_count: u8) -> Self {
-            let create_shard = |index| Multiplexer::new(format_shard_address(address, index), shard_count.into());
+            let create_shard = |index| {
+                Multiplexer::new(format_shard_address(address, index), shard_count.into(), BatchingConfig::default())
+            };
             Self { shards: (0..shard_count).map(create_shard).collect(), events: vec![Vec::new(); shard_count.into()] }
         }
 
@@ -207,7 +291,7 @@ mod tests {
             loop {
                 let mut messages = Vec::new();
                 for (shard, payloads) in self.shards.iter_mut().zip(&mut payloads) {
-                    shard.take_output(payloads, &mut messages);
+                    shard.take_output(MonotonicTime::default(), payloads, &mut messages);
                 }
                 if messages.is_empty() {
                     return payloads;
@@ -245,7 +329,7 @@ mod tests {
     #[test]
     fn test_disconnect_reaches_the_shards_whose_frames_may_be_lost() {
         let mut local = Process::new("a:1", 3);
-        local.shards[0].handle_payload(&"b:1".into(), &[0], |_| {});
+        local.shards[0].handle_payload(&"b:1".into(), &[0, 3, 0], |_| {});
         ["b:1/1", "b:1/3"].into_iter().for_each(|address| local.shards[0].send_frame(address.into(), Vec::new()));
         local.run_turns();
 
@@ -256,6 +340,48 @@ mod tests {
         assert_eq!(local.events[0][1..], ["Disconnect(b:1/3)"]);
         local.close_connection(0, "b:1");
         assert_eq!(local.events[0][2..], ["Disconnect(b:1)", "Disconnect(b:1/1)", "Disconnect(b:1/3)"]);
+    }
+
+    /// Returns a busy process of a large cluster, whose shards have each received a frame from `b:1`.
+    fn create_process_with_trunks() -> Process {
+        let mut local = Process::new("a:1", 3);
+        for (index, shard) in (0..).zip(&mut local.shards) {
+            shard.trunks.observe_load(1_000_000, &crate::trunks::tests::create_map(24), MonotonicTime(1 << 30));
+            shard.handle_payload(&format_shard_address("b:1", index), &[index, 2, index], |_| {});
+        }
+        local
+    }
+
+    #[test]
+    fn test_trunk_carries_the_frames_of_all_shards_and_its_end_reaches_both_ends_of_each() {
+        let mut local = create_process_with_trunks();
+        let mut remote = Process::new("b:1", 3);
+        local.shards[0].send_frame("b:1/2".into(), vec![7]);
+        local.shards[2].send_frame("b:1".into(), vec![8]);
+        let payloads = local.run_turns();
+        assert_eq!(payloads.iter().map(Vec::len).collect::<Vec<_>>(), [0, 2, 0]);
+        for (destination, payload) in &payloads[1] {
+            assert_eq!(&**destination, "b:1/1");
+            remote.shards[1].handle_payload(&"a:1/1".into(), payload, record_event(&mut remote.events[1]));
+        }
+        remote.close_connection(1, "a:1/1");
+        assert_eq!(remote.events[0], ["Frame(a:1/2, [8])", "Disconnect(a:1/1)", "Disconnect(a:1/2)"]);
+        assert_eq!(remote.events[2], ["Frame(a:1, [7])", "Disconnect(a:1/1)", "Disconnect(a:1)"]);
+
+        local.close_connection(1, "b:1/1");
+        assert_eq!(local.events[0], ["Disconnect(b:1/1)", "Disconnect(b:1)", "Disconnect(b:1/2)"]);
+        // The shard at the other end of the trunk may no longer exist.
+        local.shards[0].send_frame("b:1/2".into(), vec![9]);
+        assert_eq!(&*local.run_turns()[2][0].0, "b:1/2");
+    }
+
+    #[test]
+    fn test_backlog_of_a_trunk_applies_to_each_shard_behind_it() {
+        let mut local = create_process_with_trunks();
+        local.shards[0].send_frame("b:1/2".into(), Vec::new());
+        local.shards[1].set_backlogged_peers(vec!["b:1/1".into()], |_| {});
+        local.run_turns();
+        assert!(local.events[0][0].contains("b:1/2"), "events={:?}", local.events);
     }
 
     #[test]

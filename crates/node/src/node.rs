@@ -73,6 +73,10 @@ pub struct Node {
     pub(crate) write_lookups: Slab<WriteLookup>,
     pub(crate) unsynced_agent_record: Option<LogSequence>,
     pub(crate) admin_responses: Vec<(u64, AdminResult)>,
+    /// The least time between the starts of two log jobs.
+    pub(crate) sync_interval: Duration,
+    /// Until then, records wait for the next log job.
+    next_sync_at: Option<MonotonicTime>,
     pub(crate) clock: HybridClock,
     pub(crate) inputs: Vec<Input>,
     /// Clients' inputs that arrived while [`Agent::is_awaiting_join_addresses`].
@@ -144,6 +148,8 @@ impl Node {
             write_lookups: Slab::new(),
             unsynced_agent_record: None,
             admin_responses: Vec::new(),
+            sync_interval: Duration::ZERO,
+            next_sync_at: None,
             clock: HybridClock::new(unix_time, now),
             inputs: Vec::new(),
             deferred_inputs: Vec::new(),
@@ -300,6 +306,7 @@ impl Node {
             self.router.get_next_deadline(),
             self.recreated_tables.get_next_deadline(),
             self.held_responses.get_next_deadline(),
+            self.next_sync_at,
         ]
         .into_iter()
         .flatten()
@@ -492,7 +499,11 @@ impl Node {
         );
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();
-        output.log_jobs.extend(storage.take_log_job());
+        self.next_sync_at.take_if(|time| *time <= self.now);
+        if let Some(job) = self.next_sync_at.is_none().then(|| storage.take_log_job()).flatten() {
+            output.log_jobs.push(job);
+            self.next_sync_at = (!self.sync_interval.is_zero()).then(|| self.now + self.sync_interval);
+        }
         output.checkpoint_jobs.extend(std::iter::from_fn(|| storage.take_checkpoint_job()));
         output.prefetch_jobs.extend(storage.take_prefetch_jobs().inspect(|_| self.slowness.meter.add_prefetches(1)));
     }

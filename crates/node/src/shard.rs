@@ -8,6 +8,10 @@ use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, format_shard_addres
 use coppicedb_storage::{Recovery, Storage};
 use std::time::Duration;
 
+/// A shard that uses trunks syncs its log no more often than it writes to them, up to this interval. With many shards, each
+/// would otherwise sync for almost every write.
+const MAX_SYNC_INTERVAL: Duration = Duration::from_millis(1);
+
 /// The role of a shard in its process.
 #[derive(Clone, Copy, Debug)]
 pub struct ShardConfig {
@@ -67,7 +71,7 @@ impl Shard {
         node_config.process_id = config.process_id;
         node_config.shard_index = config.index.into();
         node_config.is_gateway_only |= config.is_retired();
-        let multiplexer = Multiplexer::new(node_config.peer_address.clone(), config.active_count);
+        let multiplexer = Multiplexer::new(node_config.peer_address.clone(), config.active_count, node_config.batching);
         Ok(Self { node: Node::open(node_config, storage, recovery, now, unix_time, seed)?, multiplexer, config })
     }
 
@@ -105,12 +109,19 @@ impl Shard {
     /// connections.
     pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
         assert!(output.frames.is_empty(), "the payloads of the previous turn were not sent");
+        self.node.sync_interval =
+            self.multiplexer.observe_load(&mut self.node.peers.network, now).min(MAX_SYNC_INTERVAL);
         self.node.finish_turn(now, output)?;
         for (destination, frame) in output.frames.drain(..) {
             self.multiplexer.send_frame(destination, frame);
         }
-        self.multiplexer.take_output(&mut output.frames, &mut output.shard_messages);
+        self.multiplexer.take_output(now, &mut output.frames, &mut output.shard_messages);
         Ok(())
+    }
+
+    /// Like [`Node::get_next_deadline`].
+    pub fn get_next_deadline(&self) -> MonotonicTime {
+        self.multiplexer.get_next_write().into_iter().fold(self.node.get_next_deadline(), Ord::min)
     }
 
     /// Returns whether the shard is retired and no group needs it any more, so that it can stop and be deleted.

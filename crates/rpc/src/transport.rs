@@ -51,6 +51,8 @@ pub enum Event<'a> {
 pub struct TransportCounters {
     pub sent_frame_count: u64,
     pub sent_bytes: u64,
+    /// One for each peer that had frames in a call of [`Transport::flush_frames`].
+    pub write_count: u64,
     pub received_frame_count: u64,
     pub received_bytes: u64,
     pub disconnect_count: u64,
@@ -213,6 +215,7 @@ impl Transport {
         for index in indexes.drain(..) {
             let peer = &mut self.peers[index];
             peer.needs_flush = false;
+            self.counters.write_count += 1;
             let mut context = Context::from_waker(&peer.waker);
             let result = peer.connections.iter_mut().try_for_each(|c| c.write_output(&mut context));
             self.check_io_result(index, result);

@@ -106,7 +106,7 @@ impl CoreLoop {
         if has_input {
             return Poll::Ready(());
         }
-        self.poll_deadline(context, self.shard.get_node().get_next_deadline())
+        self.poll_deadline(context, self.shard.get_next_deadline())
     }
 
     /// The timer is moved only when it has fired or is too late, so most turns do not touch the timer wheel.

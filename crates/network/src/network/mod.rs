@@ -225,6 +225,16 @@ impl Network {
         self.incarnation
     }
 
+    pub(crate) fn get_map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// `frame_count` frames have taken a trunk since the previous call.
+    pub(crate) fn observe_trunks(&mut self, has_trunks: bool, frame_count: u64) {
+        self.batching.has_trunks = has_trunks;
+        self.counters.trunk_frame_count += frame_count;
+    }
+
     /// Returns the counters.
     pub fn get_counters(&self) -> PeerCounters {
         PeerCounters { detour_count: self.links.get_started_detour_count(), ..self.counters }

@@ -253,6 +253,7 @@ impl ShardThread {
             ("probe shared a frame", metrics.peers.shared_probe_count),
             ("saturation reported", metrics.peers.saturation_report_count),
             ("frame sent through the grid", metrics.peers.grid_frame_count),
+            ("frame sent on a trunk", metrics.peers.trunk_frame_count),
             ("prefetch", metrics.storage.prefetch_count),
             ("prefetch repeated after a checkpoint", metrics.storage.repeated_prefetch_count),
             ("cached range completed by point reads", metrics.storage.completed_range_count),
@@ -378,7 +379,7 @@ impl World {
             thread.prefetch_events.push(job.run());
             workers.push(Worker::Prefetch);
         }
-        let deadline_ns = (thread.shard.get_node().get_next_deadline().0 as f64 / process.clock.rate).ceil();
+        let deadline_ns = (thread.shard.get_next_deadline().0 as f64 / process.clock.rate).ceil();
         let deadline = process.clock.origin + Duration::from_nanos(deadline_ns as u64);
         let is_evacuated = thread.shard.is_evacuated();
         let lateness = self.profile.turn_delay.mul_f64(self.rng.f64());
