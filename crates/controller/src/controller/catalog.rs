@@ -200,7 +200,7 @@ impl Controller {
         // A new table takes its id before its feeds do.
         self.state.put_table(table.clone());
         self.update_table_feeds(previous.as_deref(), &mut table);
-        self.update_table_streams(&mut table, previous.is_none(), context.clock.get_wall_time().as_millis() as u64);
+        self.update_table_streams(&mut table, previous.is_none(), super::streams::read_unix_ms(context));
         let table = self.state.put_table(table);
         self.state.write_version(context);
         table

@@ -13,6 +13,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A table that has this many generations gets no further stream until some have expired.
 const MAX_GENERATION_COUNT: usize = 40;
+/// A time in the year 8307. A label has four digits for its year.
+const MAX_WALL_TIME: Duration = Duration::from_secs(200_000_000_000);
 const MIN_SHARD_COUNT: usize = 4;
 /// A new stream has a shard for this many groups.
 const GROUPS_PER_SHARD: usize = 4;
@@ -20,6 +22,11 @@ const GROUPS_PER_SHARD: usize = 4;
 const MAX_SHARD_BYTE_RATE: f64 = 2e6;
 const MAX_SHARD_RECORD_RATE: f64 = 2_000.0;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(20);
+
+/// Returns the wall time for the name of a stream or a generation. However wrong the clock is, later names must fit too.
+pub(super) fn read_unix_ms(context: &LeaderContext<'_>) -> u64 {
+    context.clock.get_wall_time().min(MAX_WALL_TIME).as_millis() as u64
+}
 
 /// Decides when the traffic of a generation needs more shards.
 #[derive(Default)]
@@ -132,8 +139,7 @@ impl Controller {
                 continue;
             }
             let child = StreamSchema {
-                generation_unix_ms: (context.clock.get_wall_time().as_millis() as u64)
-                    .max(parent.generation_unix_ms + 1),
+                generation_unix_ms: read_unix_ms(context).max(parent.generation_unix_ms + 1),
                 parent_unix_ms: Some(parent.generation_unix_ms),
                 shard_count: 2 * parent.shard_count,
                 ..parent.clone()
