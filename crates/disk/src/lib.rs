@@ -28,6 +28,7 @@ pub use budget::DiskBudget;
 pub use coppicedb_converter::KEPT_DIRECTORY_NAME;
 use coppicedb_storage::{Disk, OpenError, StorageConfig, StorageError};
 pub use coppicedb_store::Compression;
+use coppicedb_store::directory::MetadataCopy as _;
 pub use engine::convert_stores;
 pub use marker::get_default_runtime_directory;
 pub use overlay::{SourceLock, create_overlay};

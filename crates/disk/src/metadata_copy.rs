@@ -10,6 +10,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use coppicedb_storage::StorageError;
+use coppicedb_store::directory;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::read_confirmation::{DeviceFile, confirm_unreadable, is_invalid, is_unreadable};
@@ -26,12 +27,7 @@ impl MetadataCopy {
         Self { log_directory: log_directory.to_owned() }
     }
 
-    /// Returns `None` if the copy is absent, or if repeated reads show that it is damaged.
-    pub fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        self.read_file(FILE_NAME)
-    }
-
-    /// Returns the argument of an unfinished [`Self::begin_update`], if it was written in full.
+    /// Returns the argument of an unfinished `begin_update`, if it was written in full.
     pub fn read_pending_metadata(&self) -> Result<Option<Bytes>, StorageError> {
         self.read_file(PENDING_FILE_NAME)
     }
@@ -54,18 +50,33 @@ impl MetadataCopy {
         }
     }
 
-    /// Returns whether the store can hold a later checkpoint than the copy.
-    pub fn is_update_pending(&self) -> Result<bool, StorageError> {
-        self.log_directory.join(PENDING_FILE_NAME).try_exists().map_err(|error| self.describe_read_error(&error))
-    }
-
     fn describe_read_error(&self, error: &io::Error) -> StorageError {
         let directory = self.log_directory.display();
         StorageError::Io(format!("cannot read the checkpoint metadata in log_directory={directory}: {error}"))
     }
 
+    /// Runs `change`, and syncs the directory.
+    fn change_directory(&self, change: impl FnOnce() -> io::Result<()>) -> Result<(), StorageError> {
+        let operation =
+            format!("cannot copy the checkpoint metadata to log_directory={}", self.log_directory.display());
+        let result = change().and_then(|()| fs::File::open(&self.log_directory)?.sync_all());
+        result.map_err(|error| StorageError::from_io(&operation, &error))
+    }
+}
+
+impl directory::MetadataCopy for MetadataCopy {
+    /// Returns `None` if the copy is absent, or if repeated reads show that it is damaged.
+    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
+        self.read_file(FILE_NAME)
+    }
+
+    /// Returns whether the store can hold a later checkpoint than the copy.
+    fn is_update_pending(&self) -> Result<bool, StorageError> {
+        self.log_directory.join(PENDING_FILE_NAME).try_exists().map_err(|error| self.describe_read_error(&error))
+    }
+
     /// Is called before `metadata` is written to the store.
-    pub fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
+    fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
         self.change_directory(|| {
             // The store can already hold `metadata`, so a repetition must not truncate the file.
             let path = self.log_directory.join(PENDING_FILE_NAME);
@@ -78,48 +89,18 @@ impl MetadataCopy {
     }
 
     /// Is called once the store holds the metadata of [`Self::begin_update`].
-    pub fn commit_update(&self) -> Result<(), StorageError> {
+    fn commit_update(&self) -> Result<(), StorageError> {
         self.change_directory(|| {
             fs::rename(self.log_directory.join(PENDING_FILE_NAME), self.log_directory.join(FILE_NAME))
         })
     }
 
     /// Makes the copy equal the store's `metadata`. After a failed checkpoint, as on a full disk, that needs no space.
-    pub fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
+    fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
         if self.read_metadata()?.as_deref() == Some(metadata) {
             return self.change_directory(|| fs::remove_file(self.log_directory.join(PENDING_FILE_NAME)));
         }
         self.begin_update(metadata)?;
         self.commit_update()
-    }
-
-    /// Runs `change`, and syncs the directory.
-    fn change_directory(&self, change: impl FnOnce() -> io::Result<()>) -> Result<(), StorageError> {
-        let operation =
-            format!("cannot copy the checkpoint metadata to log_directory={}", self.log_directory.display());
-        let result = change().and_then(|()| fs::File::open(&self.log_directory)?.sync_all());
-        result.map_err(|error| StorageError::from_io(&operation, &error))
-    }
-}
-
-impl coppicedb_store::directory::MetadataCopy for MetadataCopy {
-    fn read_metadata(&self) -> Result<Option<Bytes>, StorageError> {
-        self.read_metadata()
-    }
-
-    fn is_update_pending(&self) -> Result<bool, StorageError> {
-        self.is_update_pending()
-    }
-
-    fn begin_update(&self, metadata: &[u8]) -> Result<(), StorageError> {
-        self.begin_update(metadata)
-    }
-
-    fn commit_update(&self) -> Result<(), StorageError> {
-        self.commit_update()
-    }
-
-    fn restore_copy(&self, metadata: &[u8]) -> Result<(), StorageError> {
-        self.restore_copy(metadata)
     }
 }

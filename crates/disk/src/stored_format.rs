@@ -4,6 +4,7 @@ use std::path::Path;
 use std::{fs, io};
 
 use coppicedb_storage::{StorageError, decode_format_version};
+use coppicedb_store::directory::MetadataCopy as _;
 
 use crate::LOG_DIRECTORY_NAME;
 use crate::file_system::SEGMENT_SUFFIX;

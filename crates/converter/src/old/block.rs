@@ -100,15 +100,6 @@ pub fn take_entry<'a>(input: &mut &'a [u8], key: &mut EncodedKey) -> Option<&'a 
     input.split_off(..value_bytes)
 }
 
-/// Passes each user key of a data block to `visit`, with `None` for a deletion. A key's newest version comes first.
-pub fn visit_versions<'a>(block: &'a [u8], mut visit: impl FnMut(&[u8], Option<&'a [u8]>)) -> Option<()> {
-    visit_entries(block, |key, value| {
-        let (key, &[entry_type, ..]) = key.split_last_chunk::<KEY_SUFFIX_BYTES>()?;
-        matches!(entry_type, VALUE_TYPE | DELETION_TYPE)
-            .then(|| visit(key, (entry_type == VALUE_TYPE).then_some(value)))
-    })
-}
-
 /// A position in an index block whose handles are delta-encoded.
 pub struct IndexCursor<'a> {
     input: &'a [u8],
@@ -119,24 +110,11 @@ pub struct IndexCursor<'a> {
 }
 
 impl<'a> IndexCursor<'a> {
-    /// Returns the cursor at the first data block that can have a key at or above `key`.
-    pub fn seek_key(block: &'a [u8], key_suffix_bytes: usize, key: &[u8]) -> Option<Self> {
-        let (entries, restarts) = split_block(block)?;
+    /// Returns the cursor at the first data block.
+    pub fn open(block: &'a [u8], key_suffix_bytes: usize) -> Option<Self> {
+        let (entries, _) = split_block(block)?;
         let mut cursor = Self { input: entries, key: EncodedKey::new(), key_suffix_bytes, handle: None };
-        let seek_restart = |cursor: &mut Self, index: usize| {
-            cursor.input = entries.get(u32::from_le_bytes(*restarts.get(index)?) as usize..)?;
-            cursor.advance_entry()
-        };
-        let mut indexes = 0..restarts.len();
-        while indexes.len() > 1 {
-            let index = indexes.start.midpoint(indexes.end);
-            seek_restart(&mut cursor, index)?;
-            indexes = if cursor.get_separator()? < key { index..indexes.end } else { indexes.start..index };
-        }
-        seek_restart(&mut cursor, indexes.start)?;
-        while cursor.get_separator().is_some_and(|separator| separator < key) {
-            cursor.advance_entry()?;
-        }
+        cursor.advance_entry()?;
         Some(cursor)
     }
 

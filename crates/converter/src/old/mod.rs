@@ -16,7 +16,7 @@ mod tail;
 
 pub(crate) use cursor::Value;
 pub(crate) use file::list_names;
-pub use hash::compute_hash;
+use hash::compute_hash;
 pub(crate) use manifest::OldTable;
 pub(crate) use merge::{OldEntries, ReleasedBytes};
 pub use store::CheckpointCopies;

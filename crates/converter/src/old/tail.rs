@@ -158,7 +158,7 @@ fn decode_deletions(block: &[u8]) -> Option<Vec<RangeDeletion>> {
 
 fn decode_index(block: &[u8], key_suffix_bytes: usize) -> Option<Vec<IndexEntry>> {
     let mut index = Vec::new();
-    let mut cursor = IndexCursor::seek_key(block, key_suffix_bytes, &[])?;
+    let mut cursor = IndexCursor::open(block, key_suffix_bytes)?;
     while let Some(handle) = cursor.handle {
         index.push(IndexEntry { handle, separator: cursor.get_separator()?.to_vec() });
         cursor.advance_entry()?;

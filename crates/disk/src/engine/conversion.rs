@@ -11,6 +11,7 @@ use coppicedb_converter::{
     inspect_store,
 };
 use coppicedb_storage::{OpenError, StorageConfig};
+use coppicedb_store::directory::MetadataCopy as _;
 
 use super::open_table_directory;
 use crate::file_system::{DirectoryLock, read_volume_usage};
