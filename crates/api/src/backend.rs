@@ -3,8 +3,11 @@
 use crate::{AuditLog, Permissions, RequestRecord};
 use bytes::Bytes;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, REQUEST_TIMEOUT, TableRecord};
-use std::{ops::RangeInclusive, sync::Arc};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, Location, REQUEST_TIMEOUT, TableRecord};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 use tokio::time::Instant;
 
 /// A node, as one API thread sees it. Neither the implementation nor its futures need to be `Send`.
@@ -53,6 +56,16 @@ pub trait Backend: 'static {
 
     /// Returns the state of the cluster's backup for `table`, or `None` if it is unavailable.
     fn fetch_backup_state(&self, table: &TableRecord) -> impl Future<Output = Option<BackupState>>;
+
+    /// Returns `range` of an object of the stream archive, or a message.
+    fn read_object(
+        &self,
+        location: &Location,
+        _name: &str,
+        _range: Range<u64>,
+    ) -> impl Future<Output = Result<Bytes, String>> {
+        async { Err(format!("the backend cannot reach {}", location.url)) }
+    }
 
     /// Serves every request other than `POST /`. A `GET` must have no side effect.
     fn serve_other(&self, request: OtherRequest<'_>) -> impl Future<Output = OtherResponse>;

@@ -19,7 +19,7 @@ mod versioned_map;
 pub use admin::blocked_moves::{BlockCause, BlockedMove, MoveKind};
 pub use admin::history_conflicts::{HistoryConflict, HistoryConflictKind};
 pub use admin::loss_report::{GroupRecovery, ItemKey, RecoveredGroup, UncertainRange};
-pub use admin::streams::StreamStatus;
+pub use admin::streams::{StreamArchiveStatus, StreamStatus};
 pub use admin::types::*;
 pub use agent::Agent;
 pub use controller::{Controller, LONG_POLL_TIMEOUT};

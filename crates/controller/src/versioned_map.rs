@@ -30,6 +30,7 @@ pub(crate) enum RecordKey {
     AbsenceTimeouts,
     Feed(TableId),
     FeedVersion,
+    StreamArchive,
 }
 
 /// A record, or its tombstone if the value is `None`.
@@ -51,6 +52,7 @@ pub(crate) enum Record {
     AbsenceTimeouts(AbsenceTimeouts),
     Feed(TableId, Option<Arc<FeedRecord>>),
     FeedVersion(u64),
+    StreamArchive(Option<Arc<coppicedb_protocol::StreamArchive>>),
 }
 
 /// A node as data directories up to version 3 store it. Such a node is a process of its own.
@@ -95,6 +97,7 @@ impl Record {
             RecordKey::StoppedProcess(id) => Self::StoppedProcess(id, map.stopped_processes.get(&id).copied()),
             RecordKey::AbsenceTimeouts => Self::AbsenceTimeouts(map.absence_timeouts),
             RecordKey::Feed(id) => Self::Feed(id, map.feeds.get_feed(id).cloned()),
+            RecordKey::StreamArchive => Self::StreamArchive(map.feeds.archive.clone()),
             RecordKey::FeedVersion => Self::FeedVersion(map.feeds.version),
             RecordKey::ReplicaCount => Self::ReplicaCount(map.replica_count),
             RecordKey::Epoch(version) => Self::Epoch(version, map.epochs.0.get(&version).copied()),
@@ -111,6 +114,7 @@ impl Record {
             Self::StoppedProcess(id, _) => RecordKey::StoppedProcess(*id),
             Self::AbsenceTimeouts(_) => RecordKey::AbsenceTimeouts,
             Self::Feed(id, _) => RecordKey::Feed(*id),
+            Self::StreamArchive(_) => RecordKey::StreamArchive,
             Self::FeedVersion(_) => RecordKey::FeedVersion,
             Self::ReplicaCount(_) => RecordKey::ReplicaCount,
             Self::Epoch(version, _) => RecordKey::Epoch(*version),
@@ -148,6 +152,10 @@ impl Record {
                 map.feeds.set_feed(id, feed);
                 is_tombstone
             }
+            Self::StreamArchive(archive) => {
+                map.feeds.archive = archive;
+                map.feeds.archive.is_none()
+            }
             Self::FeedVersion(version) => {
                 map.feeds.version = version;
                 false
@@ -169,7 +177,8 @@ pub(crate) fn list_record_keys(map: &ClusterMap) -> impl Iterator<Item = RecordK
     let epochs = map.epochs.0.keys().copied().map(RecordKey::Epoch);
     let feeds = map.feeds.iterate_feeds().map(|feed| RecordKey::Feed(feed.id));
     let feed_version = (map.feeds.version > 0).then_some(RecordKey::FeedVersion);
-    let table_keys = tables.chain(deleted_tables).chain(refused_tries).chain(feeds).chain(feed_version);
+    let archive = map.feeds.archive.as_ref().map(|_| RecordKey::StreamArchive);
+    let table_keys = tables.chain(deleted_tables).chain(refused_tries).chain(feeds).chain(feed_version).chain(archive);
     let stops = map.stopped_processes.keys().copied().map(RecordKey::StoppedProcess);
     let singletons = [RecordKey::ReplicaCount, RecordKey::AbsenceTimeouts];
     nodes.chain(groups).chain(table_keys).chain(epochs).chain(stops).chain(singletons)

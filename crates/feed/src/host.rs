@@ -17,6 +17,8 @@ pub struct FeedConfig {
     pub fast_round_interval: Duration,
     /// The pause between two samples of a stream, at least 1 ms. It is the resolution of the ages of records.
     pub sample_interval: Duration,
+    /// The records of one object of the stream archive, before their compression.
+    pub object_bytes: usize,
 }
 
 impl Default for FeedConfig {
@@ -26,6 +28,7 @@ impl Default for FeedConfig {
             round_interval: Duration::from_millis(100),
             fast_round_interval: Duration::from_millis(5),
             sample_interval: Duration::from_secs(2),
+            object_bytes: 16 << 20,
         }
     }
 }

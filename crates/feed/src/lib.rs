@@ -1,9 +1,10 @@
 //! The background tasks of feeds: the delivery of queued changes, the rounds that compute watermarks, backfills, and
-//! the retention of streams. Also the reads of indexes and streams.
+//! the retention and the archive of streams. Also the reads of indexes and streams.
 //!
 //! Nothing here is durable, and every request is idempotent, so a task can stop at any time or run twice. Everything
 //! reaches the cluster and the clock through [`FeedHost`], so the simulator runs this code. See `docs/internals/feeds.md`.
 
+mod archive;
 mod backfill;
 mod check;
 mod client;
@@ -17,21 +18,23 @@ mod stream_table;
 mod tasks;
 mod watermarks;
 
+pub use archive::objects::{ObjectClient, format_marker_name};
 pub use check::{CheckedPage, DifferenceKind, IndexCheck};
 pub use client::fetch_watermarks;
 pub use host::{FeedClient, FeedConfig, FeedHost};
 pub use reads::{IndexAddress, fetch_highest_version};
-pub use shard_reader::{ShardCursor, ShardPage, ShardReader, ShardStart};
+pub use shard_reader::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart};
 pub use stream_table::StreamError;
 
 /// Runs the tasks of one node, and never returns. While the cluster has no feed, they send no request.
-pub async fn run_node(host: &impl FeedHost, config: FeedConfig) {
+pub async fn run_node(host: &(impl FeedHost + ObjectClient), config: FeedConfig) {
     let is_coordinator = std::cell::Cell::new(false);
-    futures_util::future::join4(
+    futures_util::future::join5(
         dispatcher::dispatch_queues(host, config),
         coordinator::run_rounds(host, config, &is_coordinator),
         backfill::run_backfills(host, &is_coordinator),
         retention::run_retention(host, config, &is_coordinator),
+        archive::run_archive(host, config),
     )
     .await;
 }

@@ -6,6 +6,7 @@
 use crate::host::{FeedConfig, FeedHost};
 use crate::stream_table::{SERIES_START, StreamError, StreamResult, StreamTable};
 use crate::{fetch_watermarks, tasks::run_feed_tasks};
+use coppicedb_model::Direction;
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, FeedRecord, StreamEntry, StreamPosition,
     StreamSample, StreamSeries, Timestamp,
@@ -15,7 +16,7 @@ use futures_util::stream::{self, StreamExt};
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 /// A record is kept for this fraction of the retention period longer, because a monotonic clock can run fast.
-const CLOCK_MARGIN_DIVISOR: u64 = 100;
+const CLOCK_MARGIN_DIVISOR: u32 = 100;
 /// The pause between two passes of trimming is this fraction of the retention period, within bounds.
 const PASS_INTERVAL_DIVISOR: u32 = 60;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60);
@@ -51,15 +52,11 @@ impl<H: FeedHost> Retention<'_, H> {
         }
     }
 
-    async fn find_latest_sample(&self) -> StreamResult<StreamSample> {
-        self.table.find_sample(StreamSeries::SamplesByAge, StreamPosition::MAX).await
-    }
-
     /// Returns a sample that can be stored after one `sample_interval`. The watermarks precede the read of the age, so a
     /// pause of this node cannot give recent records an earlier age.
     async fn prepare_sample(&self) -> StreamResult<StreamSample> {
         let watermarks = fetch_watermarks(self.host, self.feed).await?;
-        let latest = self.find_latest_sample().await?;
+        let latest = self.table.find_latest_sample().await?;
         Ok(StreamSample {
             age_ms: latest.age_ms + self.config.sample_interval.as_millis() as u64,
             delivered: latest.delivered.max(watermarks.delivered),
@@ -145,18 +142,18 @@ impl<H: FeedHost> Retention<'_, H> {
     }
 
     async fn trim_shard(&self, shard_index: u16, [after, through]: [StreamPosition; 2]) -> StreamResult<()> {
-        let series = StreamSeries::Shard(shard_index);
-        let range = series.build_range(self.table.feed_id, after, through);
-        let Some(StreamEntry::Record(last)) = self.table.find_last_entry(range.clone()).await? else { return Ok(()) };
-        self.table.store_entry(series, SERIES_START, StreamEntry::Header(last.origin.get_position())).await?;
-        self.table.delete_range(range).await
+        let range = StreamSeries::Shard(shard_index).build_range(self.table.feed_id, after, through);
+        match self.table.find_entry(range, Direction::Backward).await? {
+            Some(StreamEntry::Record(last)) => {
+                self.table.delete_records(shard_index, after, last.origin.get_position()).await
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn advance_horizon(&self, feed: &FeedRecord) -> StreamResult<()> {
-        let retention_ms = feed.retention_seconds * 1_000;
-        let age_ms = self.find_latest_sample().await?.age_ms;
-        let expired_age_ms = age_ms.saturating_sub(retention_ms + retention_ms / CLOCK_MARGIN_DIVISOR);
-        let sample = self.table.find_sample(StreamSeries::SamplesByAge, StreamPosition(expired_age_ms.into())).await?;
+        let retention = Duration::from_secs(feed.retention_seconds);
+        let sample = self.table.find_sample_before(retention + retention / CLOCK_MARGIN_DIVISOR).await?;
         if sample.age_ms == 0 {
             return Ok(());
         }

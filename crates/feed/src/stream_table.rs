@@ -4,17 +4,23 @@ use crate::FeedClient;
 use crate::client::call_group;
 use coppicedb_model::{Direction, KeyRange, TableId};
 use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResponse, ClientResult, FeedRequest, FeedResponse, GroupError, ScanRequest,
-    StreamEntry, StreamPosition, StreamSample, StreamSeries, Timestamp,
+    ClientError, ClientRequest, ClientResponse, ClientResult, FeedRequest, FeedResponse, GroupError, Page, ScanRequest,
+    StreamEntry, StreamPosition, StreamRecord, StreamSample, StreamSeries, Timestamp,
 };
+use std::time::Duration;
+
+/// One call of GetRecords can return a whole block.
+const MAX_BLOCK_RECORD_COUNT: u32 = 1_000;
 
 /// Why a request to a stream has failed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StreamError {
     /// A record that the reader has not passed has expired, or its whole generation was deleted.
     Trimmed,
     /// A replica group did not answer. A retry can succeed.
     Unavailable,
+    /// The stream archive has not returned a block, for this reason.
+    Archive(String),
 }
 
 impl From<GroupError> for StreamError {
@@ -27,6 +33,14 @@ pub(crate) type StreamResult<T> = Result<T, StreamError>;
 
 /// The position of a series that has its header or its horizon.
 pub(crate) const SERIES_START: StreamPosition = StreamPosition(0);
+
+pub(crate) fn decode_records(page: &Page) -> Vec<StreamRecord> {
+    let records = page.items.iter().filter_map(|item| match StreamEntry::from_item(item) {
+        StreamEntry::Record(record) => Some(record),
+        _ => None,
+    });
+    records.collect()
+}
 
 fn extract_entry(result: ClientResult) -> StreamResult<Option<StreamEntry>> {
     let item = match result {
@@ -65,17 +79,45 @@ impl<C: FeedClient> StreamTable<'_, C> {
         }
     }
 
-    pub async fn find_last_entry(&self, range: KeyRange) -> StreamResult<Option<StreamEntry>> {
+    /// Returns the first entry of `range` in `direction`.
+    pub async fn find_entry(&self, range: KeyRange, direction: Direction) -> StreamResult<Option<StreamEntry>> {
         if range.is_empty() {
             return Ok(None);
         }
-        let scan = ScanRequest { range, direction: Direction::Backward, max_item_count: 1, max_size_bytes: 1 };
+        let scan = ScanRequest { range, direction, max_item_count: 1, max_size_bytes: 1 };
         extract_entry(self.client.execute_request(ClientRequest::Query(scan, 1)).await)
+    }
+
+    /// Returns about `size_bytes` of the first records of `range`, and whether more may follow.
+    pub async fn read_records(&self, range: KeyRange, size_bytes: usize) -> StreamResult<(Vec<StreamRecord>, bool)> {
+        if range.is_empty() {
+            return Ok((Vec::new(), false));
+        }
+        let scan = ScanRequest {
+            range,
+            direction: Direction::Forward,
+            max_item_count: MAX_BLOCK_RECORD_COUNT,
+            max_size_bytes: size_bytes as u32,
+        };
+        match self.client.execute_request(ClientRequest::Query(scan, 1)).await {
+            Ok(ClientResponse::Page(page)) => Ok((decode_records(&page), page.is_limit_reached)),
+            _ => Err(StreamError::Unavailable),
+        }
+    }
+
+    pub async fn find_latest_sample(&self) -> StreamResult<StreamSample> {
+        self.find_sample(StreamSeries::SamplesByAge, StreamPosition::MAX).await
+    }
+
+    /// Returns the last sample that is at least `age` old, or a sample of zeros.
+    pub async fn find_sample_before(&self, age: Duration) -> StreamResult<StreamSample> {
+        let age_ms = self.find_latest_sample().await?.age_ms.saturating_sub(age.as_millis() as u64);
+        self.find_sample(StreamSeries::SamplesByAge, StreamPosition(age_ms.into())).await
     }
 
     /// Returns the last sample of `series` up to `through`, or a sample of zeros.
     pub async fn find_sample(&self, series: StreamSeries, through: StreamPosition) -> StreamResult<StreamSample> {
-        match self.find_last_entry(series.build_range(self.feed_id, SERIES_START, through)).await? {
+        match self.find_entry(series.build_range(self.feed_id, SERIES_START, through), Direction::Backward).await? {
             Some(StreamEntry::Sample(sample)) => Ok(sample),
             _ => Ok(StreamSample::default()),
         }
@@ -89,6 +131,18 @@ impl<C: FeedClient> StreamTable<'_, C> {
     ) -> StreamResult<()> {
         let request = FeedRequest::Store { key: series.build_key(self.feed_id, position), value: entry.to_value() };
         Ok(call_group(self.client, None, request).await.map(drop)?)
+    }
+
+    /// Deletes the records of a shard above `after` and up to `last`, which is the last record with its sequence.
+    pub async fn delete_records(
+        &self,
+        shard_index: u16,
+        after: StreamPosition,
+        last: StreamPosition,
+    ) -> StreamResult<()> {
+        let series = StreamSeries::Shard(shard_index);
+        self.store_entry(series, SERIES_START, StreamEntry::Header(last)).await?;
+        self.delete_range(series.build_range(self.feed_id, after, last)).await
     }
 
     /// Deletes the keys of `range` in ascending order.

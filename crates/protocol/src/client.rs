@@ -194,6 +194,8 @@ pub enum CatalogRequest {
     ListStreams { table_name: Option<String> },
     /// Deletes those of these generations of streams that have an end. Answered by `Done`.
     DeleteGenerations { feed_ids: Vec<TableId> },
+    /// Answered by `Done` or `Invalid`.
+    ChangeStreamArchive(crate::StreamArchiveChange),
     /// Reports a round in which every group had `feed_version`, and whose highest sequence was `start`. A later round,
     /// whose highest sequence was `end`, found every change with a commit timestamp up to `start` made. Answered by `Done`.
     CompleteFeedBarriers { feed_version: u64, start: Timestamp, end: Timestamp },
@@ -215,6 +217,7 @@ impl CatalogRequest {
             | Self::CompleteFeedBarriers { .. }
             | Self::SaveBackfill { .. }
             | Self::ListStreams { .. }
+            | Self::ChangeStreamArchive(_)
             | Self::DeleteGenerations { .. }
             | Self::GetExpiryDelay => None,
         }

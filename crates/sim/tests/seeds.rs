@@ -18,6 +18,8 @@ const LOST_GROUP_SEED_COUNT: u64 = 30;
 const UPGRADE_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
+    "archived stream records deleted",
+    "archived stream records read",
     "block damaged",
     "call id reused",
     "consumer overtaken by trimming",

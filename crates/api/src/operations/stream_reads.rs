@@ -8,11 +8,13 @@ use super::stream_catalog::Generation;
 use super::stream_names::{ShardId, ShardIterator, StreamName, format_sequence_number, parse_sequence_number};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use coppicedb_feed::{ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
-use coppicedb_model::{Direction, Item};
-use coppicedb_protocol::{ChangeOrigin, StreamPosition, StreamRecord, StreamViewType};
+use bytes::Bytes;
+use coppicedb_feed::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
+use coppicedb_model::{Direction, Item, KeyRange};
+use coppicedb_protocol::{ChangeOrigin, Page, REQUEST_TIMEOUT, StreamPosition, StreamRecord, StreamViewType};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 const MAX_RECORD_COUNT: i64 = 1_000;
@@ -53,6 +55,9 @@ impl From<StreamError> for ApiError {
         match error {
             StreamError::Trimmed => {
                 Self::new(ErrorKind::TrimmedDataAccess, "The data you are trying to access has been trimmed")
+            }
+            StreamError::Archive(reason) => {
+                Self::new(ErrorKind::Unknown, format!("the stream archive cannot be read: {reason}"))
             }
             StreamError::Unavailable => {
                 Self::new(ErrorKind::Refused, "the stream cannot be read, because a replica group is unavailable")
@@ -141,6 +146,38 @@ fn write_record(record: &StreamRecord, view_type: StreamViewType, region: &str, 
     output.extend_from_slice(b"}}");
 }
 
+impl<B: Backend> PageSource for Call<'_, B> {
+    type Error = ApiError;
+
+    async fn query_range(&self, range: KeyRange, limit: usize) -> ApiResult<Page> {
+        let bounds = PageBounds { range, direction: Direction::Forward, limit, is_query: true };
+        self.read_admitted_page(&bounds).await.map_err(|error| match error.kind {
+            ErrorKind::TableDropped => StreamError::Trimmed.into(),
+            _ => error,
+        })
+    }
+
+    fn has_archive(&self) -> bool {
+        self.server.backend.get_cluster_map().feeds.archive.is_some()
+    }
+
+    async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
+        let archive = self
+            .server
+            .backend
+            .get_cluster_map()
+            .feeds
+            .archive
+            .clone()
+            .ok_or("this node does not know its location yet")?;
+        let _reservation =
+            self.server.reserve_item((range.end - range.start) as usize).map_err(|error| error.message)?;
+        let read = self.server.backend.read_object(&archive.location, name, range);
+        let result = tokio::time::timeout_at(self.get_read_deadline(), read).await;
+        result.unwrap_or_else(|_| Err(format!("it has not answered within timeout={REQUEST_TIMEOUT:?}")))
+    }
+}
+
 impl<B: Backend> Call<'_, B> {
     pub async fn get_shard_iterator(&self) -> ApiResult<Value> {
         let input: GetShardIteratorInput = decode_input(self.request.body)?;
@@ -182,15 +219,8 @@ impl<B: Backend> Call<'_, B> {
         let limit = require_range("Limit", input.limit.unwrap_or(MAX_RECORD_COUNT), 1..=MAX_RECORD_COUNT)? as usize;
         let iterator = ShardIterator::parse_iterator(&input.shard_iterator)?;
         let generation = self.find_generation(&iterator.stream, iterator.shard_id).await?;
-        let query_range = async |range| {
-            let bounds = PageBounds { range, direction: Direction::Forward, limit, is_query: true };
-            self.read_admitted_page(&bounds).await.map_err(|error| match error.kind {
-                ErrorKind::TableDropped => StreamError::Trimmed.into(),
-                _ => error,
-            })
-        };
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index };
-        let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, query_range).await?;
+        let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, limit, self).await?;
         self.server
             .admit_response(records.iter().map(|record| measure_record(record) + RECORD_OVERHEAD_BYTES).sum())
             .await?;

@@ -156,6 +156,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         tables: tables.into_iter().collect(),
         indexes: list_indexes(map, leaders.values().map(|(_, group)| &group.load)),
         streams: super::streams::list_streams(map, leaders.values().map(|(_, group)| &group.load)),
+        stream_archive: super::streams::describe_archive(map).map(Box::new),
         blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space, |id| {
             get_disk(id).is_refusing_copies
         }),

@@ -18,7 +18,7 @@ pub struct StreamStatus {
     /// The name under which `tree` shows the records of each generation, oldest first.
     pub hidden_tables: Vec<String>,
     pub size_bytes: u64,
-    /// The size of a whole retention period at the present rate of records.
+    /// The size in the cluster after a whole retention period at the present rate of records.
     pub projected_size_bytes: u64,
     /// The age of the oldest change that is not delivered to it.
     pub lag_ms: u64,
@@ -31,6 +31,26 @@ impl StreamStatus {
     pub fn compute_growth_bytes(&self) -> u64 {
         self.projected_size_bytes.saturating_sub(self.size_bytes)
     }
+}
+
+/// The object store that takes the older records of streams.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct StreamArchiveStatus {
+    pub destination: String,
+    pub local_retention_seconds: u64,
+    /// Why some nodes cannot use it.
+    pub errors: Vec<String>,
+}
+
+pub(super) fn describe_archive(map: &ClusterMap) -> Option<StreamArchiveStatus> {
+    let archive = map.feeds.archive.as_ref()?;
+    let errors = archive.errors.iter();
+    Some(StreamArchiveStatus {
+        destination: archive.location.url.clone(),
+        local_retention_seconds: archive.local_retention_seconds,
+        errors: errors.map(|(node_id, error)| format!("node {node_id}: {error}")).collect(),
+    })
 }
 
 pub(super) fn list_streams<'a>(
@@ -57,7 +77,7 @@ pub(super) fn list_streams<'a>(
         (status.state, status.shard_count) = (feed.get_stream_state(), stream.shard_count);
         status.hidden_tables.push(format_feed_table_name(feed.id));
         status.size_bytes += load.size_bytes;
-        status.projected_size_bytes += feed.project_size(&load);
+        status.projected_size_bytes += map.feeds.project_size(&load);
         for backlog in loads.clone().flat_map(|load| &load.feed_backlogs).filter(|backlog| backlog.feed_id == feed.id) {
             status.lag_ms = status.lag_ms.max(backlog.lag_ms);
             status.backlog_bytes += backlog.size_bytes;

@@ -225,6 +225,8 @@ pub struct ClusterStatus {
     /// The streams that have not expired, also those of deleted tables.
     #[serde(default)]
     pub streams: Vec<crate::StreamStatus>,
+    /// Where their older records are.
+    pub stream_archive: Option<Box<crate::StreamArchiveStatus>>,
     /// The repairs and drains that wait for a node in another failure domain.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blocked_moves: Vec<BlockedMove>,

@@ -124,6 +124,9 @@ impl Controller {
             CatalogRequest::ListStreams { table_name } => {
                 CatalogResponse::Streams(self.list_generations(table_name.as_deref()))
             }
+            CatalogRequest::ChangeStreamArchive(change) => self
+                .change_stream_archive(context, change)
+                .map_or_else(CatalogResponse::Invalid, |()| CatalogResponse::Done),
             CatalogRequest::DeleteGenerations { feed_ids } => {
                 self.delete_generations(context, &feed_ids);
                 CatalogResponse::Done

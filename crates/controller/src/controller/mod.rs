@@ -109,6 +109,7 @@ impl Controller {
         self.finish_deletions(now);
         self.finish_spreading();
         self.reshard_streams(context);
+        self.delete_obsolete_archive_errors();
         self.expire_deleted_names(now);
         self.delete_obsolete_stops();
         if self.record_expiry.expire_records(context.store, now) {

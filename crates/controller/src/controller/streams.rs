@@ -4,10 +4,12 @@
 //! generation is deleted only after it has begun to end, and outlives its table until then.
 
 use super::Controller;
+use crate::versioned_map::Record;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     CatalogResponse, FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, LeaderContext, MAX_STREAM_SHARD_COUNT,
-    MonotonicTime, StreamLoad, StreamSchema, TableRecord, Timestamp, WarmThroughput,
+    MonotonicTime, StreamArchive, StreamArchiveChange, StreamLoad, StreamSchema, TableRecord, Timestamp,
+    WarmThroughput,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,6 +17,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 const MAX_GENERATION_COUNT: usize = 40;
 /// A time in the year 8307. A label has four digits for its year.
 const MAX_WALL_TIME: Duration = Duration::from_secs(200_000_000_000);
+const DEFAULT_LOCAL_RETENTION_SECONDS: u64 = 600;
 const MIN_SHARD_COUNT: usize = 4;
 /// A new stream has a shard for this many groups.
 const GROUPS_PER_SHARD: usize = 4;
@@ -159,11 +162,90 @@ impl Controller {
             // A consumer that finishes a parent would not notice that its children are missing.
             let has_parent =
                 |feed: &FeedRecord| feed.definition.parent_id.is_some_and(|id| feeds.get_feed(id).is_some());
-            if feeds.get_feed(feed_id).is_some_and(|feed| feed.end.is_some() && !has_parent(feed)) {
-                self.delete_feed(feed_id);
+            let Some(feed) = feeds.get_feed(feed_id).filter(|feed| feed.end.is_some() && !has_parent(feed)) else {
+                continue;
+            };
+            if let Some(mut archive) = feeds.archive.as_deref().cloned() {
+                archive.deleted_generations.insert(feed_id, feed.get_end_sequence().unwrap_or(Timestamp(u64::MAX)));
+                self.put_stream_archive(Some(archive));
             }
+            self.delete_feed(feed_id);
         }
         self.state.write_version(context);
+    }
+
+    /// The error is a message for the operator.
+    pub(super) fn change_stream_archive(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        change: StreamArchiveChange,
+    ) -> Result<(), String> {
+        let map = self.state.get_map();
+        let mut archive = map.feeds.archive.as_deref().cloned();
+        match (change, &mut archive) {
+            (StreamArchiveChange::Set { local_retention_seconds: Some(0), .. }, _) => {
+                return Err("the local retention must be at least 1 second".into());
+            }
+            (StreamArchiveChange::Set { location, local_retention_seconds, owner }, Some(archive))
+                if archive.location.url == location.url =>
+            {
+                archive.location = location;
+                archive.add_owner(owner);
+                archive.local_retention_seconds = local_retention_seconds.unwrap_or(archive.local_retention_seconds);
+            }
+            (StreamArchiveChange::Set { .. } | StreamArchiveChange::Remove, Some(archive))
+                if map.feeds.has_streams() =>
+            {
+                return Err(format!(
+                    "the stream archive must stay at {} while the cluster has a stream",
+                    archive.location.url
+                ));
+            }
+            (StreamArchiveChange::Set { location, local_retention_seconds, owner }, archive) => {
+                let local_retention_seconds = local_retention_seconds.unwrap_or(DEFAULT_LOCAL_RETENTION_SECONDS);
+                let (deleted_generations, errors, candidates) = Default::default();
+                *archive = Some(StreamArchive {
+                    location,
+                    local_retention_seconds,
+                    deleted_generations,
+                    errors,
+                    owners: vec![owner],
+                    candidates,
+                });
+            }
+            (StreamArchiveChange::AddCandidate(instance_id), Some(archive)) => archive.add_candidate(instance_id),
+            (StreamArchiveChange::AddOwner(instance_id), Some(archive)) => archive.add_owner(instance_id),
+            (StreamArchiveChange::Remove, archive) => *archive = None,
+            (StreamArchiveChange::FinishDeletion(feed_id), Some(archive)) => {
+                archive.deleted_generations.remove(&feed_id);
+            }
+            (StreamArchiveChange::ReportPass { node_id, error }, Some(archive))
+                if archive.needs_report(node_id, error.as_ref()) =>
+            {
+                archive.errors.retain(|&id, _| id != node_id);
+                archive.errors.extend(error.map(|error| (node_id, error)));
+            }
+            _ => {}
+        }
+        self.put_stream_archive(archive);
+        self.has_changed |= self.state.has_pending_changes();
+        self.state.write_version(context);
+        Ok(())
+    }
+
+    fn put_stream_archive(&mut self, archive: Option<StreamArchive>) {
+        if archive.as_ref() != self.state.get_map().feeds.archive.as_deref() {
+            self.state.put_record(Record::StreamArchive(archive.map(Arc::new)));
+        }
+    }
+
+    /// Makes room for the errors of the nodes that still work.
+    pub(super) fn delete_obsolete_archive_errors(&mut self) {
+        let map = self.state.get_map();
+        if let Some(mut archive) = map.feeds.archive.as_deref().filter(|archive| !archive.errors.is_empty()).cloned() {
+            archive.errors.retain(|id, _| map.nodes.get(id).is_some_and(|node| node.can_receive_replicas()));
+            self.put_stream_archive(Some(archive));
+        }
     }
 }
 

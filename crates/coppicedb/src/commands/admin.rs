@@ -133,6 +133,23 @@ pub enum AdminCommand {
         #[arg(long, env = "COPPICE_SHARD_BY_PARTITION_KEY", value_name = "BOOL")]
         shard_by_partition_key: Option<bool>,
     },
+    /// Move the older records of all streams to an object store, or change its S3 key or the local retention
+    #[command(
+        after_help = "Example:\n  coppice admin set-stream-archive --destination s3://bucket/streams --s3-node-credentials"
+    )]
+    SetStreamArchive {
+        /// A directory that every node shares, as file:///PATH, or s3://BUCKET/PREFIX
+        #[arg(long, env = "COPPICE_STREAM_ARCHIVE", value_name = "URL", required_unless_present = "remove")]
+        destination: Option<String>,
+        /// How long a record stays in the cluster [default: unchanged, at first 10m]
+        #[arg(long, env = "COPPICE_LOCAL_RETENTION", value_name = "DURATION", value_parser = humantime::parse_duration)]
+        local_retention: Option<std::time::Duration>,
+        /// Use no object store; the cluster must have no stream
+        #[arg(long, env = "COPPICE_REMOVE", conflicts_with_all = ["destination", "local_retention"])]
+        remove: bool,
+        #[command(flatten)]
+        s3: super::backup::S3Options,
+    },
     /// Delete the records of a table's disabled streams before they expire; the table may have been deleted
     #[command(after_help = "Example:\n  coppice admin delete-streams inventory")]
     DeleteStreams {
@@ -182,6 +199,13 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
             };
             AdminRequest::SetStream { table, options }
         }
+        AdminCommand::SetStreamArchive { destination, local_retention, s3, remove: _ } => {
+            let request = crate::runtime::stream_archive::StreamArchiveRequest {
+                destination: destination.map(|url| s3.build_location(url)).transpose()?,
+                local_retention_seconds: local_retention.map(|retention| retention.as_secs()),
+            };
+            return print_confirmation(options, &request);
+        }
         AdminCommand::DeleteStreams { table } => AdminRequest::DeleteStreams { table_name: table },
         AdminCommand::CheckReplicas => {
             let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
@@ -205,6 +229,6 @@ pub fn print_response<T: DeserializeOwned>(
     Ok(response)
 }
 
-fn print_confirmation(options: &ClientOptions, request: &AdminRequest) -> Result<()> {
+fn print_confirmation(options: &ClientOptions, request: &impl Serialize) -> Result<()> {
     print_response(options, request, |confirmation: &Confirmation| confirmation.message.clone()).map(drop)
 }

@@ -2,7 +2,7 @@
 
 use super::backup::format_retention;
 use super::{format_size, format_table};
-use coppicedb_controller::{ClusterStatus, StreamStatus};
+use coppicedb_controller::{ClusterStatus, StreamArchiveStatus, StreamStatus};
 
 /// Streams should leave this fraction of the free space to the tables and to repairs.
 const RESERVED_SPACE_DIVISOR: u64 = 4;
@@ -15,15 +15,23 @@ fn format_space_warning(streams: &[StreamStatus], replica_count: u64, free_bytes
     }
     format!(
         "WARNING: at the present rate, the streams need another {} with their replicas, and the disks have {} free. Full \
-         disks refuse writes. Shorten the retention with `coppice admin set-stream`, or add nodes.\n",
+         disks refuse writes. Shorten the retention with `coppice admin set-stream`, set a stream archive, or add nodes.\n",
         format_size(needed_bytes),
         format_size(free_bytes)
     )
 }
 
+fn format_archive(archive: &StreamArchiveStatus) -> String {
+    let age = format_retention(archive.local_retention_seconds);
+    let format_error = |error| format!("WARNING: the stream archive fails on {error}\n");
+    let summary = format!("The records of streams move to {} after {age}.\n", archive.destination);
+    std::iter::once(summary).chain(archive.errors.iter().map(format_error)).collect()
+}
+
 pub(super) fn format_streams(status: &ClusterStatus) -> String {
+    let archive = status.stream_archive.as_deref().map(format_archive).unwrap_or_default();
     if status.streams.is_empty() {
-        return String::new();
+        return archive;
     }
     let rows = status.streams.iter().map(|stream| {
         [
@@ -42,7 +50,7 @@ pub(super) fn format_streams(status: &ClusterStatus) -> String {
     let data_nodes = status.nodes.iter().filter(|node| node.up && !node.is_gateway_only);
     let volumes = data_nodes.map(|node| ((&node.machine, node.disk_capacity_bytes), node.disk_free_bytes));
     let free_bytes = volumes.collect::<std::collections::BTreeMap<_, _>>().values().sum();
-    format!("\n{table}\n{}", format_space_warning(&status.streams, replica_count, free_bytes))
+    format!("\n{table}\n{archive}{}", format_space_warning(&status.streams, replica_count, free_bytes))
 }
 
 #[cfg(test)]

@@ -157,6 +157,15 @@ impl Backend for NodeBackend {
         BackupHost(self).fetch_table_state(table).await
     }
 
+    async fn read_object(
+        &self,
+        location: &coppicedb_protocol::Location,
+        name: &str,
+        range: std::ops::Range<u64>,
+    ) -> Result<bytes::Bytes, String> {
+        coppicedb_feed::ObjectClient::get_object(self, location, name, Some(range)).await
+    }
+
     async fn serve_other(&self, request: OtherRequest<'_>) -> OtherResponse {
         Box::pin(routes::serve_request(&self.shared, &BackupHost(self), request)).await
     }

@@ -4,7 +4,7 @@ use coppicedb_node::Node;
 use coppicedb_protocol::FeedBacklog;
 
 /// Returns the name, the value and the help text of each.
-pub fn list_index_metrics(node: &Node) -> [(&'static str, u64, &'static str); 7] {
+pub fn list_index_metrics(node: &Node) -> [(&'static str, u64, &'static str); 8] {
     let feeds = &node.get_map().feeds;
     let is_stream =
         |backlog: &FeedBacklog| feeds.get_feed(backlog.feed_id).is_some_and(|feed| feed.get_stream().is_some());
@@ -12,7 +12,7 @@ pub fn list_index_metrics(node: &Node) -> [(&'static str, u64, &'static str); 7]
     let (stream_backlogs, backlogs): (Vec<_>, Vec<_>) =
         leaders().flat_map(|leader| leader.list_feed_backlogs()).partition(is_stream);
     let stream_loads: Vec<_> = leaders().flat_map(|leader| leader.list_stream_loads()).collect();
-    let projected_sizes = stream_loads.iter().filter_map(|load| Some(feeds.get_feed(load.feed_id)?.project_size(load)));
+    let projected_sizes = stream_loads.iter().map(|load| feeds.project_size(load));
     let backfills = node.get_map().feeds.iterate_feeds().filter(|feed| !feed.unfilled_ranges.is_empty());
     let remaining_percents = backfills.map(|feed| (100.0 * (1.0 - feed.measure_backfill())).ceil().max(1.0) as u64);
     [
@@ -49,7 +49,12 @@ pub fn list_index_metrics(node: &Node) -> [(&'static str, u64, &'static str); 7]
         (
             "stream_projected_size_bytes",
             projected_sizes.sum(),
-            "The records that the groups of this node would receive in one retention period at the present rate.",
+            "The records that the groups of this node would hold at the present rate.",
+        ),
+        (
+            "stream_archive_failing",
+            feeds.archive.as_ref().is_some_and(|archive| archive.errors.contains_key(&node.get_node_id())).into(),
+            "1 if this node has reported that it cannot use the stream archive.",
         ),
     ]
 }

@@ -37,6 +37,7 @@ mod shard_thread;
 mod shared;
 mod slow_requests;
 mod storage_threads;
+pub mod stream_archive;
 mod tls_records;
 mod tls_upgrade;
 mod unauthenticated;

@@ -7,6 +7,7 @@ use super::backup::BackupHost;
 use super::feeds::{IndexCheckRequest, check_index_page};
 use super::history::{History, HistoryRequest};
 use super::shared::{CoreInput, SharedState};
+use super::stream_archive::{StreamArchiveRequest, set_stream_archive};
 use super::{console, metrics};
 use crate::report::StatusWithBackup;
 use coppicedb_api::{OtherRequest, OtherResponse, Permissions, Role};
@@ -27,6 +28,7 @@ enum OperatorRequest {
     Backup(BackupRequest),
     IndexCheck(IndexCheckRequest),
     History(HistoryRequest),
+    StreamArchive(StreamArchiveRequest),
 }
 
 pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, request: OtherRequest<'_>) -> OtherResponse {
@@ -121,7 +123,7 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
         OperatorRequest::Backup(BackupRequest::Restore { scope, .. }) => {
             Some(Vec::from_iter(scope.tables.clone()).join(","))
         }
-        OperatorRequest::Backup(_) => Some(String::new()),
+        OperatorRequest::Backup(_) | OperatorRequest::StreamArchive(_) => Some(String::new()),
         OperatorRequest::IndexCheck(_) | OperatorRequest::History(_) => None,
     }
 }
@@ -137,6 +139,9 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
         OperatorRequest::History(request) => {
             let response = History::collect_changes(shared).create_response(&request);
             create_json_response(200, &response)
+        }
+        OperatorRequest::StreamArchive(request) => {
+            create_admin_response(set_stream_archive(backup.0, request).await.map(AdminResponse::Message))
         }
         OperatorRequest::IndexCheck(request) => match check_index_page(backup.0, request).await {
             Ok(report) => create_json_response(200, &report),
@@ -201,12 +206,15 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(Operator
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
     let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
     let (is_index_check, is_history) = (operation == "check_index", operation == "history");
+    let is_stream_archive = operation == "set_stream_archive";
     fields.insert("operation".into(), operation.into());
     let token_digest = fields.remove("init_token").as_ref().and_then(Value::as_str).map(InitTokenDigest::from_token);
     let request = if is_backup_request {
         OperatorRequest::Backup(serde_json::from_value(fields.into())?)
     } else if is_history {
         OperatorRequest::History(serde_json::from_value(fields.into())?)
+    } else if is_stream_archive {
+        OperatorRequest::StreamArchive(serde_json::from_value(fields.into())?)
     } else if is_index_check {
         OperatorRequest::IndexCheck(serde_json::from_value(fields.into())?)
     } else {

@@ -1,6 +1,6 @@
 //! Data directories that start at new addresses, as copies or because their nodes have moved.
 
-use crate::client::{Client, send_get};
+use crate::client::{Client, build_table_definition, send_get};
 use crate::harness::{Cluster, PEER_PORT_OFFSET, Process, Sandbox, wait_until};
 use serde_json::json;
 use std::{fs, net::TcpListener, process::Command};
@@ -178,6 +178,54 @@ fn test_copy_with_a_new_key_stays_separate_while_its_original_is_down() {
     let _last_original = start_node(&sandbox, 2, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap();
     assert_eq!(ORIGINAL_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 2]; 3]);
     assert_eq!(COPY_INDEXES.map(|index| scan_ids(&sandbox, index)), [[0, 1]; 3]);
+}
+
+#[test]
+fn test_copy_deletes_no_object_of_the_stream_archive_until_it_is_confirmed() {
+    let sandbox = Sandbox::new();
+    let archive_flags = format!("--destination file://{} --local-retention 1s", sandbox.get_path("archive").display());
+    let run_admin =
+        |command: &str, index| sandbox.expect_success(&format!("{command} --endpoint {}", sandbox.get_url(index)));
+    let count_objects = || {
+        let output =
+            Command::new("find").arg(sandbox.get_path("archive")).args(["-type", "f", "-name", "*-*"]).output();
+        output.unwrap().stdout.iter().filter(|&&byte| byte == b'\n').count()
+    };
+    let start_single_node = |index: u16, flags: &str| {
+        let process = sandbox.spawn_node(index, &format!("--join {} {flags}", format_address(&sandbox, index)));
+        wait_until("the node listens", || send_get(&sandbox.get_url(index.into()), "/health").is_some());
+        process
+    };
+    let original = start_single_node(0, "");
+    run_admin("init", 0);
+    run_admin(&format!("admin set-stream-archive {archive_flags}"), 0);
+    let mut definition = build_table_definition("items");
+    definition["StreamSpecification"] = json!({"StreamEnabled": true, "StreamViewType": "NEW_IMAGE"});
+    let mut client = create_client(&sandbox, 0);
+    client.call_operation("CreateTable", &definition).unwrap();
+    for letter in ["x", "y"] {
+        let item = json!({"id": {"N": "1"}, "text": {"S": letter.repeat(300_000)}});
+        client.call_operation("PutItem", &json!({"TableName": "items", "Item": item})).unwrap();
+    }
+    wait_until("the records have moved", || count_objects() == 1);
+    drop(original);
+
+    assert!(
+        Command::new("cp")
+            .arg("-r")
+            .args(["node-0", "node-1"].map(|name| sandbox.get_path(name)))
+            .status()
+            .unwrap()
+            .success()
+    );
+    let _copy = start_single_node(1, &format!("--moved-from {}", format_address(&sandbox, 0)));
+    create_client(&sandbox, 1).call_operation("DeleteTable", &json!({"TableName": "items"})).unwrap();
+    let delete_streams = format!("admin delete-streams items --endpoint {}", sandbox.get_url(1));
+    wait_until("the stream is deleted", || sandbox.run_command(&delete_streams).status.success());
+    wait_until("status warns", || run_admin("status", 1).contains("this cluster can be a copy"));
+    assert_eq!(count_objects(), 1);
+    run_admin(&format!("admin set-stream-archive {archive_flags}"), 1);
+    wait_until("the object is deleted", || count_objects() == 0);
 }
 
 #[test]

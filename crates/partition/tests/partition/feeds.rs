@@ -147,6 +147,20 @@ fn test_late_value_does_not_recreate_a_purged_entry() {
 }
 
 #[test]
+fn test_late_delivery_does_not_recreate_a_trimmed_record() {
+    let cluster = &mut add_stream(None);
+    let [trimmed_key, kept_key] = [10, 20].map(|sequence| {
+        let key = StreamSeries::Shard(0).build_key(FEED, StreamPosition::new(Timestamp(sequence), ROOT));
+        apply_value(cluster, &key, sequence, Some(b"record"));
+        key
+    });
+    call_group(cluster, ROOT, FeedRequest::Trim { range: KeyRange::from_key(&trimmed_key) });
+    cluster.fail_over(ROOT);
+    apply_value(cluster, &trimmed_key, 10, Some(b"record"));
+    assert_eq!([trimmed_key, kept_key].map(|key| cluster.read_item(&key).is_some()), [false, true]);
+}
+
+#[test]
 fn test_later_owner_with_an_older_map_serves_no_write() {
     for is_migrated in [false, true] {
         let (old_map, key) = (Cluster::new().map, create_key("player", 0));

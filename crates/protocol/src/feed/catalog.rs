@@ -83,11 +83,6 @@ impl FeedRecord {
         }
     }
 
-    /// Returns the bytes that a generation receives in one retention period at the rate of `load`.
-    pub fn project_size(&self, load: &crate::StreamLoad) -> u64 {
-        if self.end.is_some() { 0 } else { (load.byte_rate * self.retention_seconds as f64) as u64 }
-    }
-
     /// Returns the state of the stream whose latest generation this is.
     pub fn get_stream_state(&self) -> StreamState {
         match self.end {
@@ -119,6 +114,8 @@ impl FeedRecord {
 pub struct FeedCatalog {
     /// The *feed version*: the version of the map that last created, deleted or began to end a feed, or 0.
     pub version: u64,
+    /// Where the older records of streams are.
+    pub archive: Option<Arc<crate::StreamArchive>>,
     feeds: BTreeMap<TableId, Arc<FeedRecord>>,
     /// No value is empty.
     feeds_by_table: BTreeMap<TableId, BTreeMap<TableId, Arc<FeedRecord>>>,
@@ -128,6 +125,18 @@ impl FeedCatalog {
     /// Returns whether the cluster has no feed.
     pub fn is_empty(&self) -> bool {
         self.feeds.is_empty()
+    }
+
+    /// Returns whether the cluster has a stream, enabled or not.
+    pub fn has_streams(&self) -> bool {
+        self.iterate_feeds().any(|feed| feed.get_stream().is_some())
+    }
+
+    /// Returns the bytes that the cluster would hold of a generation at the rate of `load`.
+    pub fn project_size(&self, load: &crate::StreamLoad) -> u64 {
+        let Some(feed) = self.get_feed(load.feed_id).filter(|feed| feed.end.is_none()) else { return 0 };
+        let local_seconds = self.archive.as_ref().map_or(u64::MAX, |archive| archive.local_retention_seconds);
+        (load.byte_rate * feed.retention_seconds.min(local_seconds) as f64) as u64
     }
 
     /// Returns the feed whose hidden table is `feed_id`.

@@ -4,8 +4,10 @@ mod catalog;
 mod records;
 mod requests;
 mod stream;
+mod stream_archive;
 
 pub use catalog::*;
 pub use records::*;
 pub use requests::*;
 pub use stream::*;
+pub use stream_archive::*;

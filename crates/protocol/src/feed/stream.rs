@@ -1,6 +1,6 @@
 //! The settings of a stream, and the keys and values of its hidden tables.
 
-use crate::{ChangeOrigin, FeedValue, GroupId, Timestamp, decode_stored, encode};
+use crate::{ChangeOrigin, FeedValue, GroupId, StreamBlock, Timestamp, decode_stored, encode};
 use coppicedb_model::{Item, Key, KeyRange, KeySchema, TableId, build_key, get_hash_prefix, get_next_key};
 use serde::{Deserialize, Serialize};
 
@@ -223,12 +223,14 @@ pub struct StreamSample {
 pub enum StreamEntry {
     /// The value of a position of a shard.
     Record(StreamRecord),
-    /// The *header* of a shard, at position 0: the last record that may have been deleted.
+    /// The *header* of a shard, at position 0: the last record that may have been deleted from the cluster.
     Header(StreamPosition),
     /// An element of either series of samples.
     Sample(StreamSample),
     /// The *horizon*, at position 0 of [`StreamSeries::SamplesByAge`]: the records up to this sequence have expired.
     Horizon(Timestamp),
+    /// An element of [`StreamSeries::Blocks`].
+    Block(StreamBlock),
 }
 
 impl StreamEntry {
@@ -245,7 +247,7 @@ impl StreamEntry {
         let version = match self {
             Self::Record(record) => record.origin.sequence,
             Self::Header(position) => position.get_sequence(),
-            Self::Sample(_) => Timestamp::default(),
+            Self::Sample(_) | Self::Block(_) => Timestamp::default(),
             Self::Horizon(sequence) => *sequence,
         };
         FeedValue { version, payload: Some(encode(self)) }
@@ -261,6 +263,8 @@ pub enum StreamSeries {
     SamplesByAge,
     /// Each sample at the end of its `delivered`.
     SamplesByDelivery,
+    /// The blocks of the shard with this index in the stream archive, each at the position of its last record.
+    Blocks(u16),
 }
 
 impl StreamSeries {
@@ -270,6 +274,7 @@ impl StreamSeries {
             Self::Shard(index) => index,
             Self::SamplesByAge => u16::MAX,
             Self::SamplesByDelivery => u16::MAX - 1,
+            Self::Blocks(index) => MAX_STREAM_SHARD_COUNT + index,
         };
         let sort_key = &position.0.to_be_bytes()[size_of::<u128>() - StreamPosition::BYTES..];
         build_key(feed_id, &hash_key.to_be_bytes(), sort_key)

@@ -1,13 +1,16 @@
 //! Reads all shards of a stream with the shipped reader, parents before their children, and checks each cursor's promises.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use anyhow::{Result, bail, ensure};
-use coppicedb_feed::{FeedClient, FeedHost, ShardCursor, ShardReader, ShardStart, StreamError};
-use coppicedb_model::{Direction, TableId};
+use bytes::Bytes;
+use coppicedb_feed::{
+    FeedClient, FeedHost, ObjectClient, PageSource, ShardCursor, ShardReader, ShardStart, StreamError,
+};
+use coppicedb_model::{Direction, KeyRange, TableId};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, FeedRecord, ScanRequest, SplitLimits,
-    StreamChange, StreamOptions, StreamPosition, StreamRecord, TableChange, TableRecord, Timestamp,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, FeedRecord, Page, ScanRequest,
+    SplitLimits, StreamChange, StreamOptions, StreamPosition, StreamRecord, TableChange, TableRecord, Timestamp,
     format_feed_table_name,
 };
 use futures::future::try_join_all;
@@ -33,6 +36,34 @@ impl Simulation {
         let min_shard_count = Some(MAX_SHARD_COUNT >> self.fork_rng().u8(..2));
         let options = StreamOptions { min_shard_count, ..StreamOptions::default() };
         self.change_stream(table_name, StreamChange::SetOptions(options)).await.map(drop)
+    }
+}
+
+impl PageSource for SimulatedFeedHost {
+    type Error = StreamError;
+
+    async fn query_range(&self, range: KeyRange, max_count: usize) -> Result<Page, StreamError> {
+        // Trimming can overtake the reader between its requests.
+        self.simulation.sleep_randomly(0.1..200.0).await;
+        let scan = ScanRequest {
+            range,
+            direction: Direction::Forward,
+            max_item_count: max_count as u32,
+            max_size_bytes: 24 << 10,
+        };
+        match self.execute_request(ClientRequest::Query(scan, 1)).await {
+            Ok(ClientResponse::Page(page)) => Ok(page),
+            Err(ClientError::TableDropped) => Err(StreamError::Trimmed),
+            _ => Err(StreamError::Unavailable),
+        }
+    }
+
+    fn has_archive(&self) -> bool {
+        self.simulation.fork_rng().bool()
+    }
+
+    async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
+        self.get_object(&Default::default(), name, Some(range)).await
     }
 }
 
@@ -143,17 +174,6 @@ impl Consumer {
         let mut rng = self.simulation.fork_rng();
         let feed = &self.generations[&shard.feed_id];
         let reader = ShardReader { client: &self.host, feed, shard_index: shard.index };
-        let query_range = async |range| {
-            // Trimming can overtake the reader between its requests.
-            self.simulation.sleep_randomly(0.1..200.0).await;
-            let max_item_count = choose_magnitude(&mut self.simulation.fork_rng(), 2.0..500.0) as u32;
-            let scan = ScanRequest { range, direction: Direction::Forward, max_item_count, max_size_bytes: 24 << 10 };
-            match self.host.execute_request(ClientRequest::Query(scan, 1)).await {
-                Ok(ClientResponse::Page(page)) => Ok(page),
-                Err(ClientError::TableDropped) => Err(StreamError::Trimmed),
-                _ => Err(StreamError::Unavailable),
-            }
-        };
         let read_page = async {
             let cursor = match shard.cursor {
                 None => reader.open_cursor(ShardStart::Oldest).await?,
@@ -162,12 +182,15 @@ impl Consumer {
                 Some(cursor) => cursor,
             };
             shard.cursor = Some(cursor);
-            Ok((cursor.position, reader.read_page(cursor, query_range).await?))
+            Ok((
+                cursor.position,
+                reader.read_page(cursor, choose_magnitude(&mut rng, 2.0..500.0) as usize, &self.host).await?,
+            ))
         };
         let (mut position, page) = match read_page.await {
             Ok(result) => result,
             Err(StreamError::Trimmed) => return Ok((Vec::new(), ShardProgress::Trimmed)),
-            Err(StreamError::Unavailable) => return Ok((Vec::new(), ShardProgress::Open)),
+            Err(StreamError::Unavailable | StreamError::Archive(_)) => return Ok((Vec::new(), ShardProgress::Open)),
         };
         for StreamRecord { origin, .. } in &page.records {
             ensure!(origin.get_position() > position, "a shard has {origin:?} after position={position:?}");

@@ -1,7 +1,7 @@
 //! Runs the shipped tasks of feeds beside every simulated node.
 
 use std::collections::BTreeMap;
-use std::{future::pending, sync::Arc, time::Duration};
+use std::{cell::RefCell, future::pending, rc::Rc, sync::Arc, time::Duration};
 
 use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, run_node};
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
@@ -21,23 +21,26 @@ type Instance = Option<(Endpoint, u64)>;
 
 #[derive(Clone)]
 pub(super) struct SimulatedFeedHost {
-    simulation: Simulation,
+    pub simulation: Simulation,
+    /// The stream archive, which all nodes share.
+    pub objects: Rc<RefCell<BTreeMap<String, bytes::Bytes>>>,
     instance: Instance,
 }
 
 impl SimulatedFeedHost {
     pub fn create_client(simulation: &Simulation) -> Self {
-        Self { simulation: simulation.clone(), instance: None }
+        Self { simulation: simulation.clone(), objects: Rc::default(), instance: None }
     }
 
     /// Runs the tasks of each node for as long as its process runs.
-    pub async fn run_nodes(simulation: Simulation, config: FeedConfig) {
+    pub async fn run_nodes(self, config: FeedConfig) {
+        let simulation = &self.simulation;
         let mut tasks = BTreeMap::new();
         loop {
             let instances: Vec<_> = simulation.get_world().iterate_shards().map(|(instance, _)| instance).collect();
             tasks.retain(|instance, _| instances.contains(instance));
             for instance in instances {
-                let host = Self { simulation: simulation.clone(), instance: Some(instance) };
+                let host = Self { instance: Some(instance), ..self.clone() };
                 tasks
                     .entry(instance)
                     .or_insert_with(|| simulation.spawn_task(async move { run_node(&host, config).await }));

@@ -4,17 +4,19 @@ mod consistent_reads;
 mod consumer;
 mod contents;
 mod host;
+mod objects;
 mod reader;
 mod wallets;
 
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, IndexCheck};
+use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, IndexCheck, format_marker_name};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType, TableId};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientRequest, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, StreamChange,
-    StreamOptions, StreamRecord, StreamViewType, TableChange, TableRecord, Timestamp, Watermarks,
+    CatalogRequest, CatalogResponse, ClientRequest, FeedDefinition, FeedRecord, FeedSchema, IndexRecord,
+    StreamArchiveChange, StreamChange, StreamOptions, StreamRecord, StreamViewType, TableChange, TableRecord,
+    Timestamp, Watermarks,
 };
 use fastrand::Rng;
 use futures::future::{RemoteHandle, try_join_all, try_join3};
@@ -26,7 +28,7 @@ use self::host::SimulatedFeedHost;
 use self::reader::{FeedReader, decode_entry};
 use self::wallets::Wallets;
 use crate::operator::POLL_INTERVAL;
-use crate::profile::choose_duration;
+use crate::profile::{choose_duration, choose_magnitude};
 use crate::simulation::Simulation;
 
 /// The indexes and streams that exist at one time.
@@ -53,6 +55,8 @@ pub(crate) struct FeedCheck {
     table_ids: Vec<TableId>,
     /// A table has one stream at a time.
     streamed_table_ids: RefCell<BTreeSet<TableId>>,
+    /// Records of streams move to an object store after a second.
+    has_archive: bool,
     _nodes: RemoteHandle<()>,
 }
 
@@ -88,21 +92,40 @@ impl FeedCheck {
             round_interval: choose_duration(rng, 20.0..300.0),
             fast_round_interval: choose_duration(rng, 5.0..100.0),
             sample_interval: choose_duration(rng, 200.0..1e3),
+            object_bytes: choose_magnitude(rng, 500.0..20e3) as usize,
         };
+        let host = SimulatedFeedHost::create_client(simulation);
         Self {
             simulation: simulation.clone(),
-            host: SimulatedFeedHost::create_client(simulation),
+            host: host.clone(),
             table_ids: table_ids.to_vec(),
             streamed_table_ids: RefCell::default(),
-            _nodes: simulation.spawn_task(SimulatedFeedHost::run_nodes(simulation.clone(), config)),
+            has_archive: rng.bool(),
+            _nodes: simulation.spawn_task(host.run_nodes(config)),
         }
     }
 
     /// Returns the feeds that exist when the fault phase has ended.
     pub async fn run_traffic(&self) -> Result<Vec<CheckedFeed>> {
+        if self.has_archive {
+            self.set_stream_archive().await?;
+        }
         let slots = try_join_all((0..SLOT_COUNT).map(|slot_index| self.run_slot(slot_index)));
         let paired_items = PairedItems::run_traffic(&self.simulation, &self.host);
         Ok(try_join3(slots, paired_items, Wallets::run_traffic(&self.simulation, &self.host)).await?.0)
+    }
+
+    async fn set_stream_archive(&self) -> Result<()> {
+        let (cluster_id, owner) = loop {
+            let map = self.host.get_map();
+            match map.nodes.keys().next() {
+                Some(node_id) => break (map.cluster_id, node_id.0),
+                None => self.simulation.sleep_for(POLL_INTERVAL).await,
+            }
+        };
+        self.host.objects.borrow_mut().insert(format_marker_name(cluster_id), Default::default());
+        let change = StreamArchiveChange::Set { location: Default::default(), local_retention_seconds: Some(1), owner };
+        self.simulation.execute_catalog_call(CatalogRequest::ChangeStreamArchive(change)).await.map(drop)
     }
 
     async fn run_slot(&self, slot_index: usize) -> Result<CheckedFeed> {
@@ -121,6 +144,8 @@ impl FeedCheck {
                     2..=5 if is_stream => self.simulation.request_shards(&feed.table_name).await?,
                     6..=11 if !is_stream => self.check_index_page(&feed.reader.feed).await?,
                     12..40 if is_stream => self.consume_records(&mut feed).await?,
+                    // Records leave the hidden table.
+                    _ if is_stream && self.has_archive => {}
                     _ => drop(feed.reader.scan_feed(&self.host).await?),
                 }
             }
@@ -271,7 +296,9 @@ impl FeedCheck {
             self.simulation.sleep_randomly(1.0..50.0).await;
         }
         let is_stream = feed.stream.is_some();
-        self.scan_until(&mut feed.reader, |watermarks| is_stream || watermarks.resolved >= sequence).await?;
+        if !(is_stream && self.has_archive) {
+            self.scan_until(&mut feed.reader, |watermarks| is_stream || watermarks.resolved >= sequence).await?;
+        }
         let FeedDefinition { table_id, schema, .. } = feed.reader.feed.definition.clone();
         let items = self.scan_table(table_id).await?;
         let result = if let FeedSchema::Index(index) = &schema {

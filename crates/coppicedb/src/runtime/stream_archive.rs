@@ -1,0 +1,93 @@
+//! The object store as streams see it, and the request of `coppice admin set-stream-archive`.
+
+use super::backend::NodeBackend;
+use super::backup::BackupHost;
+use bytes::Bytes;
+use coppicedb_api::Backend;
+use coppicedb_backup::{Archive, BackupError, Host};
+use coppicedb_controller::{AdminError, Confirmation};
+use coppicedb_feed::{ObjectClient, format_marker_name};
+use coppicedb_object_store::ObjectArchive;
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, Location, StreamArchiveChange, encode,
+};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+async fn call_archive<T>(
+    location: &Location,
+    call: impl AsyncFnOnce(ObjectArchive) -> Result<T, BackupError>,
+) -> Result<T, String> {
+    async { call(ObjectArchive::open(location)?).await }.await.map_err(|error| error.to_string())
+}
+
+impl ObjectClient for NodeBackend {
+    /// It covers what a backup compares to recognize a copy.
+    fn get_instance_id(&self) -> u64 {
+        let host = BackupHost(self);
+        xxhash_rust::xxh3::xxh3_64(&encode(&(host.get_peer_address(), host.get_directory_id(), host.get_machine_id())))
+    }
+
+    async fn put_object(&self, location: &Location, name: &str, content: Bytes) -> Result<(), String> {
+        call_archive(location, async |archive| archive.put_object(name, content).await).await
+    }
+
+    async fn get_object(&self, location: &Location, name: &str, range: Option<Range<u64>>) -> Result<Bytes, String> {
+        call_archive(location, async |archive| archive.get_object(name, range).await).await
+    }
+
+    async fn list_objects(&self, location: &Location, directory: &str) -> Result<Vec<String>, String> {
+        let objects =
+            call_archive(location, async |archive| archive.list_objects_after(directory, "", |_| true).await).await?;
+        Ok(objects.into_iter().map(|object| object.name).collect())
+    }
+
+    async fn delete_object(&self, location: &Location, name: &str) -> Result<(), String> {
+        call_archive(location, async |archive| archive.delete_object(name).await).await
+    }
+}
+
+/// Sets the stream archive, or removes it if there is no `destination`.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "operation", rename = "set_stream_archive")]
+pub struct StreamArchiveRequest {
+    pub destination: Option<Location>,
+    pub local_retention_seconds: Option<u64>,
+}
+
+pub async fn set_stream_archive(
+    backend: &NodeBackend,
+    request: StreamArchiveRequest,
+) -> Result<Confirmation, AdminError> {
+    let map = backend.get_cluster_map();
+    let (change, message) = match request.destination {
+        None => (StreamArchiveChange::Remove, "the cluster has no stream archive".into()),
+        Some(location) => {
+            let marker_name = format_marker_name(map.cluster_id);
+            // A new key must reach the objects of the old one. A marker in an empty directory would hide that it does not.
+            let is_in_use = map.feeds.has_streams() && map.feeds.archive.is_some();
+            if is_in_use {
+                backend.get_object(&location, &marker_name, None).await.map_err(|error| {
+                    AdminError::Refused(format!(
+                        "the stream archive cannot move while the cluster has a stream: {error}"
+                    ))
+                })?;
+            }
+            backend.put_object(&location, &marker_name, Bytes::new()).await.map_err(AdminError::Refused)?;
+            let message = format!("the older records of streams move to {}", location.url);
+            (
+                StreamArchiveChange::Set {
+                    location,
+                    local_retention_seconds: request.local_retention_seconds,
+                    owner: backend.get_instance_id(),
+                },
+                message,
+            )
+        }
+    };
+    match backend.execute(ClientRequest::Catalog(CatalogRequest::ChangeStreamArchive(change))).await {
+        Ok(ClientResponse::Catalog(CatalogResponse::Invalid(reason))) => Err(AdminError::Refused(reason)),
+        Ok(_) => Ok(Confirmation { message }),
+        Err(error) => Err(AdminError::Unavailable(error.to_string())),
+    }
+}
