@@ -12,6 +12,7 @@ from botocore.credentials import Credentials
 from node_process import ACCESS_KEY_ID, SECRET_ACCESS_KEY
 
 REGION = "us-east-1"
+STREAM_OPERATIONS = ("DescribeStream", "GetShardIterator", "GetRecords")
 
 Document = dict[str, Any]
 
@@ -28,7 +29,8 @@ class RawClient:
     def sign_request(self, operation: str, parameters: Document) -> tuple[bytes, dict[str, str]]:
         """Returns the body and the headers of a request."""
         body = json.dumps(parameters).encode()
-        request = AWSRequest("POST", self.endpoint, {"X-Amz-Target": f"DynamoDB_20120810.{operation}"}, body)
+        service = "DynamoDBStreams" if operation in STREAM_OPERATIONS else "DynamoDB"
+        request = AWSRequest("POST", self.endpoint, {"X-Amz-Target": f"{service}_20120810.{operation}"}, body)
         self.signer.add_auth(request)
         return body, dict(request.headers.items())
 
