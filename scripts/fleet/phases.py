@@ -28,6 +28,10 @@ RATE_STEP_FACTOR = 0.7
 MAX_SEARCH_STEP_COUNT = 6
 OVERLOAD_FACTORS = [0.5, 2, 2, 0.5, 5, 5, 0.5]
 OVERLOAD_CONCURRENCY_FACTOR = 16
+# An open loop has the connections for about one second of its requests, within this range. After a stall, the
+# handshakes of more would take a small machine's whole core for many seconds.
+MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT = 256, 2048
+REQUESTS_PER_ITEM_WRITE = 2
 # A fill that stalls ends before another machine takes over its share, so that it cannot reset accounts later.
 FILL_STALL_SECONDS = 30
 FILL_TAKEOVER_SECONDS = 45
@@ -119,7 +123,7 @@ class PhaseRunner:
         self._measure_step(phase, loads, step_count=len(OVERLOAD_FACTORS))
 
     def _run_viral(self, phase: Phase) -> None:
-        loads = {replace(self._game, workload="viral"): f"--write-rate={self._write_rate}"}
+        loads = {replace(self._game, workload="viral"): self._build_rate_flags(self._write_rate)}
         self._measure_step(phase, loads, side_task=lambda: self._watch_heat(self._game, phase))
 
     def _run_hot_item(self, phase: Phase) -> None:
@@ -148,7 +152,7 @@ class PhaseRunner:
         ]
         write_rate = self._write_rate * self._generator.process_count / len(senders)
         self._measure_step(
-            phase, {self._game: f"--write-rate={write_rate}"} if options.machine_index in senders else {}
+            phase, {self._game: self._build_rate_flags(write_rate)} if options.machine_index in senders else {}
         )
 
     def _run_machine_loss(self, phase: Phase) -> None:
@@ -207,7 +211,12 @@ class PhaseRunner:
         self._agreement = self._coordinator.pass_barrier(counters)
 
     def _build_game_load(self) -> dict[Population, str]:
-        return {self._game: f"--write-rate={self._write_rate}"}
+        return {self._game: self._build_rate_flags(self._write_rate)}
+
+    def _build_rate_flags(self, write_rate: float) -> str:
+        request_rate = round(REQUESTS_PER_ITEM_WRITE * write_rate / self._generator.process_count)
+        concurrency = min(max(request_rate, MIN_CONNECTION_COUNT), MAX_CONNECTION_COUNT)
+        return f"--write-rate={write_rate} --concurrency={concurrency}"
 
     def _take_warmup(self) -> int:
         seconds = self._warmup_seconds

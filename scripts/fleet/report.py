@@ -16,7 +16,7 @@ from timeline import compute_quantile_ms, find_longest_period, find_served_secon
 SPLIT_WRITE_RATE = 500
 # Load counts as spread while no machine leads more than this multiple of the mean, plus one leaf at its limit.
 MAX_IMBALANCE = 1.5
-COST_COUNTERS = ["peer_sent_frames_total", "peer_sent_messages_total", "log_syncs_total"]
+COST_COUNTERS = ["peer_sent_frames_total", "peer_sent_messages_total", "peer_writes_total", "log_syncs_total"]
 EVENT_COUNTERS = ["splits_total", "migrations_total", "elections_won_total", "peer_disconnects_total"]
 MEAN_ITEM_BYTES = 2048
 LISTED_MACHINE_COUNT = 3
