@@ -27,7 +27,7 @@ pub struct ReplicaConfig {
     pub log_memory_bytes: usize,
     /// A replica may spill entries up to two thirds of its store's size, or up to this size if that is more.
     pub min_spill_limit_bytes: u64,
-    /// The size of a snapshot chunk. A snapshot of one chunk is installed through the log, without a checkpoint.
+    /// The size of a snapshot chunk. A store that fits in one is installed through the log, without a checkpoint.
     pub snapshot_chunk_bytes: usize,
     /// The rate of all outgoing snapshots of the node.
     pub snapshot_bytes_per_second: u64,

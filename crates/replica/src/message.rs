@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
-use coppicedb_protocol::{Column, Effect, GroupId, LogIndex, NodeId, Term};
+use coppicedb_protocol::{Column, GroupId, LogIndex, NodeId, Term};
 use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
@@ -63,8 +63,7 @@ pub(crate) enum Body {
         report: Option<Box<Report>>,
         /// The position that the sender's log had reached before damage truncated it.
         truncation_floor: Option<LogPosition>,
-        /// What the sender's node has of an unfinished snapshot.
-        staged_copy: Option<Box<StagedCopy>>,
+        /// The snapshot that the sender's node is copying.
         staged_files: Option<Box<StagedFiles>>,
         /// The query has spent its resume token, so the receiver's disk is current.
         is_token_spent: bool,
@@ -78,7 +77,6 @@ pub(crate) enum Body {
     /// An operator has made the group go on without the receiver, and it has reached this state since.
     Abandoned(Box<CommittedState>),
     NoSuchReplica,
-    SnapshotChunk(Box<SnapshotChunk>),
     SnapshotOffer(Box<SnapshotOffer>),
     StreamRequest(StreamRequest),
     StreamChunk(StreamChunk),
@@ -124,11 +122,7 @@ impl Body {
             }
             body => matches!(
                 body,
-                Self::Confirm { .. }
-                    | Self::SnapshotChunk(_)
-                    | Self::SnapshotOffer(_)
-                    | Self::RepairRequest(_)
-                    | Self::RepairChunk(_)
+                Self::Confirm { .. } | Self::SnapshotOffer(_) | Self::RepairRequest(_) | Self::RepairChunk(_)
             ),
         }
     }
@@ -138,7 +132,7 @@ impl Body {
             Self::Raft { body: RaftBody::Append { entries, .. }, .. } => {
                 entries.iter().any(|entry| entry.is_configuration)
             }
-            body => matches!(body, Self::SnapshotChunk(_) | Self::SnapshotOffer(_)),
+            body => matches!(body, Self::SnapshotOffer(_)),
         }
     }
 }
@@ -205,43 +199,6 @@ pub(crate) struct Report {
     pub additions: Vec<(LogIndex, ReplicaId)>,
 }
 
-/// A partial copy equals the store after the entry `position` below `key` of `column`, and is empty from there on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct CopyProgress {
-    pub position: LogPosition,
-    pub column: Column,
-    pub key: Key,
-}
-
-/// An unfinished snapshot at its receiver.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StagedCopy {
-    /// The committed position of its last chunk. The receiver refuses a transfer from an earlier position.
-    pub position: LogPosition,
-    pub progress: Option<CopyProgress>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SnapshotChunk {
-    pub transfer_id: u64,
-    pub sequence: u64,
-    /// The position after which the sender's log begins. A receiver that has it needs no snapshot, and so does not delete
-    /// its store to make room. It is zero if the receiver must keep that store.
-    pub log_base: LogPosition,
-    /// The state of the sender when it read the chunk. That of the last chunk is the snapshot's.
-    pub state: CommittedState,
-    /// Changes to the keys of earlier chunks.
-    pub changes: Vec<Effect>,
-    pub entries: Vec<StoreEntry>,
-    /// In the first chunk, the staged copy that the transfer continues.
-    pub resumed_progress: Option<CopyProgress>,
-    /// The copy after this chunk, unless changes remain unsent or the chunk is the last.
-    pub progress: Option<CopyProgress>,
-    pub is_last: bool,
-    /// The group lacks a working replica, so the transfer takes precedence over those that only move one.
-    pub is_repair: bool,
-}
-
 /// A random number that identifies an export of a store's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct CopyId(pub u64);
@@ -264,7 +221,7 @@ pub(crate) enum CopyPriority {
     Quorum,
 }
 
-/// A leader sends it on each tick of a transfer.
+/// A leader repeats it until the transfer ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SnapshotOffer {
     pub transfer_id: u64,
@@ -272,11 +229,18 @@ pub(crate) struct SnapshotOffer {
     /// The position after which the leader's log begins. A receiver that has it needs no snapshot, and so does not delete
     /// its store to make room. It is zero if the receiver must keep that store.
     pub log_base: LogPosition,
-    /// That of `copy`, or else an earlier one.
+    /// That of `contents`, or an earlier one while there are none.
     pub state: CommittedState,
-    /// `None` until the receiver has accepted the offer and the files are exported.
-    pub copy: Option<FileCopy>,
+    pub contents: SnapshotContents,
     pub priority: CopyPriority,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SnapshotContents {
+    /// The whole of a small store.
+    Entries(Vec<StoreEntry>),
+    /// `None` until the receiver has accepted the offer and the files are exported.
+    Files(Option<FileCopy>),
 }
 
 /// An unfinished import, which a later leader can offer again.
@@ -343,20 +307,11 @@ pub(crate) struct RangeContents {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum SnapshotOutcome {
-    /// `chunk_count` chunks are staged. The receiver asks for no further entries during `pause_ticks`.
-    Received {
-        chunk_count: u64,
-        pause_ticks: u32,
-        /// What the budget of its process asks for before the next chunk.
-        pause: std::time::Duration,
-        /// The transfer would need the log after this index, if the receiver restarted now or later.
-        restart_index: Option<LogIndex>,
-    },
     /// The sender waits for the offered files. See [`StagedFiles::is_source_silent`].
     Accepted {
         is_source_silent: bool,
     },
-    /// The sending replica durably has the state of a chunk, at this index.
+    /// The sending replica durably has the offered state, at this index.
     Installed(LogIndex),
     Refused,
 }

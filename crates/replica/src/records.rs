@@ -14,29 +14,20 @@ use smallvec::SmallVec;
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
 use crate::log::LogEntry;
 use crate::lost_ranges::ColumnRange;
-use crate::message::{CopyProgress, Report};
+use crate::message::Report;
 use crate::spaces::{StoreEntry, StoreId};
 
 /// The number of destroyed replicas of one group for which a node still answers queries.
 const MAX_TOMBSTONES_PER_GROUP: usize = 8;
 /// The node record with the [`StoredLostRanges`] of a checkpoint.
 pub(crate) const LOST_RANGES_RECORD_KEY: &str = "lost-ranges";
-/// The node record with the [`PartialCopy`] of each snapshot that a checkpoint holds a part of.
-pub(crate) const PARTIAL_COPIES_RECORD_KEY: &str = "partial-copies";
+/// A node record of directory version 8 and before. It lists the stores of unfinished snapshots, which a start now drops.
+const PARTIAL_COPIES_RECORD_KEY: &str = "partial-copies";
 /// The node record with the chunks of each store's spilled log.
 pub(crate) const SPILLED_LOGS_RECORD_KEY: &str = "spilled-logs";
 
 /// The keys of each store whose values are unknown.
 pub(crate) type StoredLostRanges = BTreeMap<StoreId, Vec<ColumnRange>>;
-
-/// The staged part of a snapshot, from which its transfer continues after a restart.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct PartialCopy {
-    pub group_id: GroupId,
-    pub store_id: StoreId,
-    pub state: CommittedState,
-    pub progress: CopyProgress,
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HardState {
@@ -136,10 +127,6 @@ impl NodeState {
         };
     }
 
-    pub fn list_partial_copies(&self) -> Vec<PartialCopy> {
-        self.records.get(PARTIAL_COPIES_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default()
-    }
-
     pub fn add_tombstone(&mut self, group_id: GroupId, tombstone: Report) {
         let tombstones = self.tombstones.entry(group_id).or_default();
         if tombstones.len() == MAX_TOMBSTONES_PER_GROUP {
@@ -177,7 +164,7 @@ pub fn summarize_truncated_records(records: &[Bytes]) -> Vec<Bytes> {
     summary
 }
 
-/// Replays `recovery`, and drops the stores that no replica and no partial copy uses.
+/// Replays `recovery`, and drops the stores that no replica uses.
 pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeState, ReplicaStates, StoredLostRanges) {
     let (mut node, mut replicas): (NodeState, ReplicaStates) =
         recovery.checkpoint_state.map(|state| decode_stored(&state)).unwrap_or_default();
@@ -186,8 +173,8 @@ pub(crate) fn recover_state(storage: &mut Storage, recovery: Recovery) -> (NodeS
     for record in recovery.records {
         replay_record(decode_stored(&record), &mut node, &mut replicas, &mut lost_ranges, storage);
     }
-    let mut used_store_ids: Vec<_> = replicas.values().map(|replica| replica.store_id).collect();
-    used_store_ids.extend(node.list_partial_copies().iter().map(|copy| copy.store_id));
+    node.records.remove(PARTIAL_COPIES_RECORD_KEY);
+    let used_store_ids: Vec<_> = replicas.values().map(|replica| replica.store_id).collect();
     for store_id in storage.list_spaces().into_iter().map(StoreId::from_space) {
         if !used_store_ids.contains(&store_id) {
             storage.drop_spaces(store_id.get_spaces());
@@ -236,8 +223,6 @@ fn replay_record(
             replica.is_rejoining = false;
         }
         Record::TruncateLog(positions) => {
-            // A removed record can have discarded them after damage.
-            node.records.remove(PARTIAL_COPIES_RECORD_KEY);
             for (group_id, replica) in replicas {
                 let floor = positions.get(group_id).copied().unwrap_or_default();
                 replica.vote_floors.push((replica.id.get_node_id(), floor));

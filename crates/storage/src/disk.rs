@@ -228,18 +228,10 @@ pub trait Engine: EngineReader {
     }
     /// Returns a reader of `spaces` that no later checkpoint affects.
     fn create_snapshot(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineReader>;
-    /// Returns whether it has the next two methods.
-    fn can_copy_files(&self) -> bool {
-        false
-    }
     /// See [`crate::Storage::export_spaces`]. Must not block.
-    fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export> {
-        panic!("the engine cannot export spaces={spaces:?}")
-    }
+    fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export>;
     /// See [`crate::Storage::begin_import`]. Must not block.
-    fn begin_import(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineImport> {
-        panic!("the engine cannot import spaces={spaces:?}")
-    }
+    fn begin_import(self: Arc<Self>, spaces: Range<SpaceId>) -> Box<dyn EngineImport>;
     /// Is called once the log has shown that the last checkpoint is not missing. Until then no stored data is deleted.
     fn confirm_recovery(&self) -> Result<(), StorageError> {
         Ok(())

@@ -40,24 +40,9 @@ pub struct SnapshotCursor {
 }
 
 impl SnapshotCursor {
-    /// Returns the cursor whose [`Self::get_unread_range`] starts at `key` of `space`.
-    pub fn new(space: SpaceId, key: Key) -> Self {
-        Self { space, key, is_finished: false }
-    }
-
     /// Returns whether every entry has been read.
     pub fn is_finished(&self) -> bool {
         self.is_finished
-    }
-
-    /// Returns whether `key` of `space` is below the cursor.
-    pub fn has_passed(&self, space: SpaceId, key: &[u8]) -> bool {
-        (space, key) < (self.space, &self.key[..])
-    }
-
-    /// Returns the cursor's space, and the keys of it that are not read yet.
-    pub fn get_unread_range(&self) -> (SpaceId, KeyRange) {
-        (self.space, KeyRange { start: self.key.clone(), ..KeyRange::ALL })
     }
 }
 

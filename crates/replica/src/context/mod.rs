@@ -24,7 +24,7 @@ use self::outbox::Outbox;
 use self::quorum_allowance::QuorumAllowance;
 use crate::host::exports::Exports;
 use crate::identity::{Configuration, LogPosition, ReplicaId};
-use crate::message::{Body, Generation, Incarnation, ReplicaMessage};
+use crate::message::{Body, CopyPriority, Generation, Incarnation, ReplicaMessage};
 use crate::records::Record;
 use crate::{ReplicaConfig, ReplicaEvent, ReplicaStatistics};
 
@@ -53,14 +53,10 @@ pub(crate) struct PendingSync {
     pub last: LogPosition,
 }
 
-/// An outgoing snapshot of more than one chunk, as of the last tick.
+/// An outgoing snapshot that is copied as files, as of the last tick.
 pub(crate) struct LargeSnapshot {
     pub receiver: NodeId,
-    pub is_repair: bool,
-    /// The quorum of its group needs the receiver.
-    pub is_urgent: bool,
-    /// Its receiver has asked for a pause.
-    pub is_paused: bool,
+    pub priority: CopyPriority,
 }
 
 pub(crate) struct Context {

@@ -55,7 +55,6 @@ impl ReplicaHost {
                 }
             });
             let is_damaged = |store_id| !list_damaged_ranges(&damage, store_id).is_empty();
-            self.discard_staged_snapshots(is_damaged);
             self.discard_damaged_imports(is_damaged);
             self.context.exports.cancel_exports(is_damaged);
             self.unsynced_damage.push_back((self.context.storage.get_appended_sequence(), damage));

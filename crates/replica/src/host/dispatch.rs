@@ -41,9 +41,8 @@ impl ReplicaHost {
         let is_current = receiver_incarnation == self.context.incarnation;
         match (body, self.replicas.touch_replica(group_id).filter(|replica| replica.core.id == local)) {
             (Body::Query(query), _) => self.answer_query(address, *query),
-            // The sender retransmits the chunk sooner than it would repeat a refused transfer.
-            (Body::SnapshotChunk(_) | Body::SnapshotOffer(_), _) if !can_accept_snapshot => {}
-            (Body::SnapshotChunk(chunk), _) => self.handle_snapshot_chunk(address, *chunk),
+            // The sender repeats the offer sooner than it would repeat a refused transfer.
+            (Body::SnapshotOffer(_), _) if !can_accept_snapshot => {}
             (Body::SnapshotOffer(offer), _) => self.handle_snapshot_offer(address, *offer),
             (Body::StreamRequest(request), _) => self.handle_stream_request(address, request),
             (Body::StreamChunk(chunk), _) => self.handle_stream_chunk(group_id, chunk),
@@ -89,10 +88,8 @@ impl ReplicaHost {
         };
         let truncation_floor = self.replicas.get_replica(group_id).and_then(Replica::get_truncation_floor);
         let report = report.map(Box::new);
-        let staged_copy = self.describe_staged_copy(group_id).map(Box::new);
         let staged_files = self.describe_staged_files(group_id).map(Box::new);
-        let response =
-            Body::QueryResponse { nonce, report, truncation_floor, staged_copy, staged_files, is_token_spent };
+        let response = Body::QueryResponse { nonce, report, truncation_floor, staged_files, is_token_spent };
         self.context.send_durably(address, response);
     }
 

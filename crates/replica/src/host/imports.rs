@@ -1,4 +1,4 @@
-//! Receives the files of a snapshot, and installs them when its leader next offers it.
+//! Answers the offers of snapshots. Receives their files, and installs those when their leader next offers them.
 //!
 //! Invariant: the files are imported into spaces that no replica uses, and one log record switches to them, after a
 //! checkpoint that began later is durable. A restart before that record discards them.
@@ -16,8 +16,8 @@ use super::stream_window::StreamWindow;
 use crate::context::{Address, Context, CopyPacer, NO_RECORD};
 use crate::identity::CommittedState;
 use crate::message::{
-    Body, CopyPriority, FileCopy, SnapshotOffer, SnapshotOutcome, StagedFiles, StreamChunk, StreamContents,
-    StreamRequest,
+    Body, CopyPriority, FileCopy, SnapshotContents, SnapshotOffer, SnapshotOutcome, StagedFiles, StreamChunk,
+    StreamContents, StreamRequest,
 };
 use crate::spaces::StoreId;
 
@@ -115,13 +115,14 @@ impl ReplicaHost {
 
     /// Returns `None` if it needs no further answer.
     fn answer_offer(&mut self, address: Address, offer: SnapshotOffer) -> Option<SnapshotOutcome> {
-        let SnapshotOffer { transfer_id, term, log_base, state, copy, priority } = offer;
+        let SnapshotOffer { transfer_id, term, log_base, state, contents, priority } = offer;
+        let copy = if let SnapshotContents::Files(copy) = contents { copy } else { None };
         let group_id = address.group_id;
         if self.replicas.get_replica(group_id).is_some_and(|replica| replica.installed_transfer_id == Some(transfer_id))
         {
             return Some(SnapshotOutcome::Installed(state.position.index));
         }
-        self.oversized_copies.observe_chunk(group_id);
+        self.oversized_copies.observe_offer(group_id);
         if let Some(incoming) = self.imports.by_group.get(&group_id) {
             let (_, current_id, current_term) = incoming.leader;
             if transfer_id == current_id && copy.is_none() {
@@ -131,6 +132,14 @@ impl ReplicaHost {
             } else if copy != Some(incoming.copy) {
                 self.discard_import(group_id);
             }
+        }
+        if let SnapshotContents::Entries(entries) = contents {
+            if self.context.storage.is_buffer_limit_exceeded() {
+                return Some(SnapshotOutcome::Refused);
+            }
+            let store_id = self.node_state.allocate_store_id();
+            self.install_snapshot(address, transfer_id, state, store_id, entries);
+            return None;
         }
         let incoming = self.imports.by_group.get(&group_id);
         let is_new = incoming.is_none();
@@ -264,6 +273,7 @@ impl ReplicaHost {
     pub(super) fn tick_imports(&mut self) {
         let context = &mut self.context;
         self.imports.tick_count = self.imports.tick_count.wrapping_add(1);
+        self.oversized_copies.handle_tick(IDLE_TIMEOUTS * context.election_ticks);
         let (mut expired_ids, mut oversized_ids) = (Vec::new(), Vec::new());
         for (&group_id, incoming) in &mut self.imports.by_group {
             incoming.idle_ticks += 1;
@@ -310,7 +320,7 @@ impl ReplicaHost {
         self.send_outcome(address, transfer_id, SnapshotOutcome::Refused);
     }
 
-    pub(super) fn discard_import(&mut self, group_id: GroupId) {
+    fn discard_import(&mut self, group_id: GroupId) {
         self.end_import(group_id, None);
     }
 

@@ -8,16 +8,16 @@ mod dispatch;
 pub(crate) mod exports;
 mod generations;
 mod imports;
+mod installation;
 mod leader;
 mod log_retention;
 mod oversized_copies;
 mod salvage;
-mod staging;
 mod stream_window;
 mod survival;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +27,6 @@ use coppicedb_storage::{CheckpointId, DamagedRange, LogSequence, Recovery, Stora
 use rustc_hash::FxHashMap;
 
 pub use self::disk_proofs::DiskObjection;
-use self::staging::StagedSnapshot;
 use crate::context::Context;
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::records::{NodeState, Record, ReplicaState, ReplicaStates, recover_state};
@@ -95,7 +94,6 @@ pub struct ReplicaHost {
     context: Context,
     node_state: NodeState,
     replicas: Replicas,
-    staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
     imports: imports::Imports,
     oversized_copies: oversized_copies::OversizedCopies,
     /// Damaged ranges, each with the last record of its loss.
@@ -135,7 +133,6 @@ impl ReplicaHost {
             context,
             node_state,
             replicas,
-            staged_snapshots: BTreeMap::new(),
             imports: Default::default(),
             oversized_copies: Default::default(),
             unsynced_damage: VecDeque::new(),
@@ -143,7 +140,6 @@ impl ReplicaHost {
             next_tick: now,
         };
         host.load_generations();
-        host.load_partial_copies();
         host.load_spilled_logs();
         host.handle_damage();
         let has_resume_token = host.load_disk_proofs();
@@ -289,7 +285,7 @@ impl ReplicaHost {
 
     /// Returns whether the node has any replica, or a part of a snapshot.
     pub fn has_replicas(&self) -> bool {
-        !self.replicas.by_group.is_empty() || !self.staged_snapshots.is_empty() || !self.imports.is_empty()
+        !self.replicas.by_group.is_empty() || !self.imports.is_empty()
     }
 
     /// Returns the nodes in the current and pending configurations of the replicas, and those that reports have named.
@@ -377,7 +373,6 @@ impl ReplicaHost {
                 replica.timer.take_if(|timer| *timer == deadline);
             }
         }
-        self.advance_staged_snapshots();
         self.advance_imports();
         self.advance_exports();
         let finished_rejoin_count = self.context.statistics.finished_rejoin_count;
@@ -420,7 +415,6 @@ impl ReplicaHost {
         }
         self.attach_exports_to_checkpoint();
         self.store_lost_ranges();
-        self.store_partial_copies();
         self.store_spilled_logs();
         let states: ReplicaStates =
             self.replicas.by_group.iter().map(|(&group_id, replica)| (group_id, replica.export_state())).collect();
@@ -461,7 +455,6 @@ impl ReplicaHost {
         }
         self.limit_spilled_logs();
         self.clear_outdated_mark();
-        self.expire_staged_snapshots();
         self.tick_imports();
         self.expire_exports();
     }

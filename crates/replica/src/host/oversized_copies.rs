@@ -9,7 +9,7 @@ use coppicedb_protocol::GroupId;
 #[derive(Default)]
 struct OversizedCopy {
     required_free_bytes: u64,
-    /// The ticks since the leader last sent a chunk.
+    /// The ticks since the leader last offered it.
     idle_ticks: u32,
 }
 
@@ -25,8 +25,8 @@ impl OversizedCopies {
         copy.required_free_bytes = (free_bytes + staged_bytes * 3 / 2).max(copy.required_free_bytes * 5 / 4);
     }
 
-    /// Records that the group's leader has sent a chunk.
-    pub fn observe_chunk(&mut self, group_id: GroupId) {
+    /// Records that the group's leader has offered a copy.
+    pub fn observe_offer(&mut self, group_id: GroupId) {
         self.by_group.entry(group_id).and_modify(|copy| copy.idle_ticks = 0);
     }
 

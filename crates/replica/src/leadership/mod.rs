@@ -7,14 +7,12 @@ mod barrier;
 mod catch_up;
 mod delegation;
 mod fanout;
-mod file_transfer;
 mod membership;
 mod overlay;
 mod pacing;
 mod snapshot;
-pub(crate) mod snapshot_pacer;
+mod snapshot_transfer;
 mod spilled_entries;
-mod store_copy;
 mod transfer;
 
 use std::collections::VecDeque;
@@ -273,14 +271,8 @@ impl Leadership {
                     self.needs_reconciliation = true;
                 }
             }
-            Body::QueryResponse { staged_copy, staged_files, .. } => {
-                self.handle_probe_response(
-                    core,
-                    context,
-                    from,
-                    staged_copy.map(|copy| *copy),
-                    staged_files.map(|files| *files),
-                );
+            Body::QueryResponse { staged_files, .. } => {
+                self.handle_probe_response(core, context, from, staged_files.map(|files| *files));
             }
             Body::SnapshotResponse { transfer_id, outcome } => {
                 self.handle_snapshot_response(core, context, from, transfer_id, outcome);
@@ -346,9 +338,8 @@ impl Leadership {
     fn get_compactable_index(&self, core: &Core) -> LogIndex {
         let members = self.members.iter().filter(|member| !core.is_intact() || !member.needs_snapshot(core));
         let member_indexes = members.map(|member| get_matched_index(core, member.id));
-        let resume_indexes =
-            self.snapshots.iter().flat_map(|sender| [sender.get_resume_index(), sender.get_pinned_index()]);
-        let resume_indexes = resume_indexes.flatten().filter(|&index| index >= core.get_retained_base_index());
+        let resume_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_retained_index);
+        let resume_indexes = resume_indexes.filter(|&index| index >= core.get_retained_base_index());
         member_indexes.chain(resume_indexes).fold(self.get_evictable_index(core), LogIndex::min)
     }
 
@@ -396,13 +387,12 @@ impl Leadership {
             self.reconcile_members(core, context);
         }
         self.advance_transfer(core, context);
-        self.send_snapshot_chunks(core, context);
         let catch_up_deadline = self.advance_catch_up(core, context);
         let read_deadline = self.send_spilled_entries(core, context);
         let quorum_deadline = self.advance_fanout(core, context);
         // An overdue batch waits for a commit or for the end of a transfer, each of which starts a turn.
         let batch_deadlines = self.batch_deadline.into_iter().flat_map(|deadline| [deadline, self.next_entry_at]);
-        let deadlines = batch_deadlines.chain(catch_up_deadline).chain(read_deadline).chain(self.iterate_chunk_times());
+        let deadlines = batch_deadlines.chain(catch_up_deadline).chain(read_deadline);
         deadlines.filter(|&deadline| deadline > context.now).chain(quorum_deadline).min()
     }
 

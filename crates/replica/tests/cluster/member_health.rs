@@ -195,7 +195,7 @@ fn test_late_chunk_of_a_deposed_leader_deletes_no_current_store() {
     cluster.network.queue_filter = Some(|from, to, text| {
         from == 0
             && ((to == 1 && text.contains("Heartbeat"))
-                || (text.contains("SnapshotOffer") && text.contains("copy: Some")))
+                || (text.contains("SnapshotOffer") && text.contains("Files(Some")))
     });
     (0..1_000).for_each(|_| _ = cluster.write_durably(GROUP));
     cluster.start_machine(2);

@@ -19,8 +19,8 @@ impl World {
         // A seal also logs a deletion and a forwarder for each leaf of its handoff.
         let max_seal_bytes = MAX_CHUNK_GROWTH * partition.chunk_size_bytes + 3 * partition.max_handoff_bytes;
         let max_entry_bytes = replica.max_batch_bytes + max_seal_bytes + MAX_CHANGE_BYTES;
-        // The changes and the new keys of a chunk can each end with a sealed record.
-        let max_snapshot_bytes = 2 * (replica.snapshot_chunk_bytes + max_seal_bytes);
+        // A small store can end with a sealed record, and its encoding is larger than its keys and values.
+        let max_snapshot_bytes = 2 * replica.snapshot_chunk_bytes + max_seal_bytes;
         let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_PAGE_BYTES);
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         for node in processes.flat_map(|process| process.iterate_nodes()) {

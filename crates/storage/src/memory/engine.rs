@@ -184,10 +184,6 @@ impl Engine for MemoryDisk {
         Box::new(self.get_contents())
     }
 
-    fn can_copy_files(&self) -> bool {
-        true
-    }
-
     fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export> {
         Some(Arc::new(MemoryExport::new(&self, spaces)))
     }

@@ -62,11 +62,6 @@ fn keep_fatal_error(error: &StorageError) -> Result<(), StorageError> {
 }
 
 impl Storage {
-    /// Returns whether the engine has exports and imports.
-    pub fn can_copy_files(&self) -> bool {
-        self.engine.can_copy_files()
-    }
-
     /// Returns the stream of the 256 `spaces` as of the last checkpoint, or `None` if the engine knows of damage to them.
     /// No checkpoint may be running.
     pub fn export_spaces(&self, spaces: Range<SpaceId>) -> Option<Export> {

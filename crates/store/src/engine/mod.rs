@@ -150,10 +150,6 @@ impl Engine for StoreEngine {
         Box::new(EngineSnapshot { contents: self.stores.get_contents().select_stores(spaces), engine: self })
     }
 
-    fn can_copy_files(&self) -> bool {
-        true
-    }
-
     fn export_spaces(self: Arc<Self>, spaces: Range<SpaceId>) -> Option<Export> {
         Some(Arc::new(export::StoreExport::new(self, contents::split_space(spaces.start).0)?))
     }

@@ -1,23 +1,33 @@
-//! A leader's part in the copy of a store's files: it offers them on each tick, until the receiver has installed them.
+//! A leader's part in one snapshot: it repeats its offer until the receiver has installed it.
 //!
-//! The receiver fetches the files from the node that has exported them, which can be an earlier leader.
+//! The offer of a small store has its entries. The receiver fetches any other as files, from the node that has exported
+//! them, which can be an earlier leader.
 
 use coppicedb_protocol::LogIndex;
+use coppicedb_storage::SnapshotCursor;
 
 use crate::context::{Context, NO_RECORD};
 use crate::host::exports::{ExportStatus, create_stream_address};
 use crate::identity::{CommittedState, LogPosition, ReplicaId};
-use crate::message::{Body, CopyId, CopyPriority, FileCopy, SnapshotOffer, StagedFiles};
+use crate::message::{Body, CopyId, CopyPriority, FileCopy, SnapshotContents, SnapshotOffer, StagedFiles};
 use crate::replica::Core;
+use crate::spaces::StoreEntry;
+
+/// A store whose disk space exceeds this many chunks counts as large without a read of its first chunk.
+const MAX_SMALL_STORE_CHUNKS: u64 = 64;
+/// The offer of a small store is repeated after this many ticks, and any other on each tick.
+const RETRANSMIT_TICKS: u32 = 3;
 
 enum Stage {
+    /// All entries of the store.
+    Small(Vec<StoreEntry>),
     /// The receiver has yet to accept. A refusal thus costs no checkpoint.
     Admission,
     Exporting(CopyId),
     Copying(FileCopy),
 }
 
-pub(super) struct FileTransfer {
+pub(super) struct SnapshotTransfer {
     pub transfer_id: u64,
     /// That of the files, or an earlier one until they are exported.
     state: CommittedState,
@@ -25,10 +35,26 @@ pub(super) struct FileTransfer {
     pub silent_ticks: u32,
 }
 
-impl FileTransfer {
+impl SnapshotTransfer {
     pub fn new(core: &Core, context: &mut Context) -> Self {
         let transfer_id = context.rng.u64(..);
         Self { transfer_id, state: core.get_applied_state(), stage: Stage::Admission, silent_ticks: 0 }
+    }
+
+    /// Returns `None` unless one read yields the whole store, within the size of a chunk.
+    pub fn read_small_store(core: &Core, context: &mut Context) -> Option<Self> {
+        let (spaces, max_bytes) = (core.store_id.get_spaces(), context.config.snapshot_chunk_bytes.max(1));
+        if context.storage.estimate_disk_bytes(&spaces) > MAX_SMALL_STORE_CHUNKS * max_bytes as u64 {
+            return None;
+        }
+        let mut cursor = SnapshotCursor::default();
+        let entries = context.storage.create_snapshot(spaces).read_chunk(&mut cursor, max_bytes).ok()?;
+        let stage = cursor.is_finished().then(|| Stage::Small(entries.into_iter().map(StoreEntry::from).collect()))?;
+        Some(Self { stage, ..Self::new(core, context) })
+    }
+
+    pub fn is_large(&self) -> bool {
+        !matches!(self.stage, Stage::Small(_))
     }
 
     /// Returns `None` unless the copy can finish, and the log has its position and all later entries.
@@ -61,7 +87,7 @@ impl FileTransfer {
                 self.stage = Stage::Exporting(id);
                 true
             }
-            Stage::Exporting(_) => true,
+            Stage::Small(_) | Stage::Exporting(_) => true,
             Stage::Copying(copy) => !is_source_silent || copy.source == context.node_id,
         }
     }
@@ -85,9 +111,20 @@ impl FileTransfer {
         (target, priority): (ReplicaId, CopyPriority),
         log_base: LogPosition,
     ) {
-        let copy = if let Stage::Copying(copy) = self.stage { Some(copy) } else { None };
+        let contents = match &self.stage {
+            Stage::Small(_) if !self.silent_ticks.is_multiple_of(RETRANSMIT_TICKS) => return,
+            Stage::Small(entries) => {
+                let size_bytes: usize = entries.iter().map(StoreEntry::get_size_bytes).sum();
+                context.snapshot_budget_bytes -= size_bytes as i64;
+                context.statistics.sent_snapshot_bytes += size_bytes as u64;
+                SnapshotContents::Entries(entries.clone())
+            }
+            Stage::Admission | Stage::Exporting(_) => SnapshotContents::Files(None),
+            Stage::Copying(copy) => SnapshotContents::Files(Some(*copy)),
+        };
         let (transfer_id, term, state) = (self.transfer_id, core.raft.term, self.state.clone());
-        let body = Body::SnapshotOffer(Box::new(SnapshotOffer { transfer_id, term, log_base, state, copy, priority }));
+        let body =
+            Body::SnapshotOffer(Box::new(SnapshotOffer { transfer_id, term, log_base, state, contents, priority }));
         context.send_as_member(core.get_address(target), body, NO_RECORD, core.get_configuration());
     }
 }
