@@ -103,11 +103,33 @@ fn test_copy_starts_again_after_a_restart_of_either_end() {
 }
 
 #[test]
+fn test_installation_of_an_older_export_keeps_the_term() {
+    let mut cluster = start_copy();
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
+    cluster.kill_process(2);
+    write_many(&mut cluster, 1_000);
+    cluster.start_machine(2);
+    let sent_bytes = sum_sent_bytes(&cluster);
+    cluster.wait_until(|cluster| sum_sent_bytes(cluster) > sent_bytes);
+    let export_term = cluster.get_status(0, GROUP).unwrap().term;
+    cluster.set_placement(GROUP, vec![1, 0, 2]);
+    let mut term = 0;
+    cluster.wait_until(|cluster| {
+        let previous_term = std::mem::replace(&mut term, cluster.get_status(2, GROUP).unwrap().term);
+        assert!(term >= previous_term, "term={term} follows previous_term={previous_term}");
+        cluster.get_host(2).get_statistics().installed_snapshot_count > 0
+    });
+    assert!(term > export_term && cluster.get_host(1).get_statistics().sent_snapshot_bytes == 0, "term={term}");
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_files_that_no_checkpoint_has_covered_do_not_reach_a_later_store() {
     let mut cluster = start_copy();
     import_files(&mut cluster);
-    cluster.machines[3].disk.fail_after(0);
+    let image = cluster.machines[3].disk.create_image();
     cluster.kill_process(3);
+    cluster.machines[3].disk.restore_image(&image);
     cluster.start_machine(3);
     assert_eq!(cluster.get_host(3).get_storage().list_spaces(), []);
     write_many(&mut cluster, 20);
