@@ -233,6 +233,20 @@ fn test_disabled_time_to_live_is_reported_after_its_last_deletion() {
 }
 
 #[test]
+fn test_disabling_time_to_live_returns_after_its_last_deletion() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for is_enabled in [true, false] {
+            let started_at = Instant::now();
+            let specification = json!({ "Enabled": is_enabled, "AttributeName": "expires" });
+            let input = json!({ "TableName": TABLE, "TimeToLiveSpecification": specification });
+            fixture.call_successfully("UpdateTimeToLive", input).await;
+            assert_eq!(started_at.elapsed() >= coppicedb_protocol::DISABLING_DELAY, !is_enabled);
+        }
+    });
+}
+
+#[test]
 fn test_second_lookup_of_a_table_gets_no_new_deadline() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;

@@ -4,7 +4,7 @@ use crate::feeds::{acknowledge_queue, add_index};
 use crate::harness::*;
 use crate::transactions::{read_version, validate_version};
 use coppicedb_budget::Observation;
-use coppicedb_model::{Item, Key, WriteKind};
+use coppicedb_model::{Item, Key, TableId, WriteKind};
 use coppicedb_partition::{ExpiryDemand, ExpiryPermit, PartitionConfig};
 use coppicedb_protocol::*;
 use std::sync::Arc;
@@ -266,6 +266,28 @@ fn test_unexpired_items_are_read_slowly_and_deletions_follow_the_budget() {
         cluster.budget.record_observation(observation, cluster.now.into());
         let deleted_count = 50_000 - run_expiry(&mut cluster, NOW, 1);
         assert!(expected_counts.contains(&deleted_count), "request_count={request_count}, count={deleted_count}");
+    }
+}
+
+#[test]
+fn test_many_small_tables_neither_slow_the_deletions_nor_are_omitted_by_elections() {
+    const TABLE_COUNT: u32 = 200;
+    for has_elections in [false, true] {
+        let mut cluster = create_cluster([]);
+        for id in (2..2 + TABLE_COUNT).map(TableId) {
+            let record = TableRecord { id, name: format!("table{}", id.0), ..(*cluster.map.tables[&TABLE]).clone() };
+            cluster.map.tables.insert(id, Arc::new(record));
+            cluster.map.next_table_id = TableId(id.0 + 1);
+            let key = [&id.get_range().start, &create_player_key(0)[TABLE.get_range().start.len()..]].concat();
+            cluster.write_item(create_put(&key.into(), EXPIRED));
+        }
+        for _ in 0..if has_elections { 100 } else { 0 } {
+            cluster.fail_over(ROOT);
+            grant_permit(&mut cluster, NOW);
+            cluster.advance_time(Duration::from_millis(100));
+        }
+        run_expiry(&mut cluster, NOW, u32::from(!has_elections));
+        assert_eq!(cluster.counters.expired_item_count, u64::from(TABLE_COUNT), "has_elections={has_elections}");
     }
 }
 
