@@ -1,7 +1,8 @@
 """Runs bulk jobs beside `purlane`, one after another, on nodes with one core each.
 
 Each job runs for --job-seconds, and a pause follows it. The result has the latencies of the game beside
-each job, and the rate of that job. With --rate=0 the jobs run without the game, which gives their highest rates.
+each job, the rate of that job, and the idle time of the cores.
+With --rate=0 the jobs run without the game, which gives their highest rates.
 
 | Job | Work |
 | --- | --- |
@@ -10,6 +11,7 @@ each job, and the rate of that job. With --rate=0 the jobs run without the game,
 | `load-N` | BatchWriteItem into a new table, by N clients |
 | `expiry-N` | Inserts N items/s of 1 KB that expire after 2 s, and counts those that remain |
 | `base` | Starts a backup, and waits for its first restore point |
+| `backfill` | Creates an index of the game's table, and waits until it is active |
 | `restore` | Restores that backup under other names |
 | `migrate` | Migrates one leaf of the game's table after another |
 | `drain` | Drains the last node, whose replicas are copied |
@@ -18,11 +20,13 @@ each job, and the rate of that job. With --rate=0 the jobs run without the game,
 
 import argparse
 import json
+import os
 import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 from client import Document, RawClient, create_table
 from cluster import (
@@ -133,6 +137,25 @@ def run_base_scan(cluster: Cluster, _: int, end_time: float) -> Summary:
     return measure_duration(lambda: cluster.query_json("backup", "status")["latest_restorable_time"], end_time)
 
 
+def run_backfill(cluster: Cluster, _: int, end_time: float) -> Summary:
+    client = RawClient(cluster.endpoints[0])
+
+    def describe_table() -> Document:
+        return dict(client.call_operation("DescribeTable", {"TableName": "purlane"})["Table"])
+
+    size_bytes = describe_table()["TableSizeBytes"]
+    index = {
+        "IndexName": "by-slot",
+        "KeySchema": [{"AttributeName": "sk", "KeyType": "HASH"}, {"AttributeName": "pk", "KeyType": "RANGE"}],
+        "Projection": {"ProjectionType": "ALL"},
+    }
+    attributes = [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")]
+    update = {"AttributeDefinitions": attributes, "GlobalSecondaryIndexUpdates": [{"Create": index}]}
+    client.call_operation("UpdateTable", {"TableName": "purlane", **update})
+    result = measure_duration(lambda: describe_table()["GlobalSecondaryIndexes"][0]["IndexStatus"] == "ACTIVE", end_time)
+    return {**result, "table_mib": round(size_bytes / MIB)}
+
+
 def run_restore(cluster: Cluster, _: int, _end_time: float) -> Summary:
     started_at = time.time()
     result = cluster.run_command("restore", f"--source=file://{cluster.directory}/backup", "--table-suffix=-restored")
@@ -194,6 +217,7 @@ JOBS: dict[str, Callable[[Cluster, int, float], Summary]] = {
     "load": run_load,
     "expiry": run_expiry,
     "base": run_base_scan,
+    "backfill": run_backfill,
     "restore": run_restore,
     "migrate": run_migrations,
     "drain": run_drain,
@@ -216,9 +240,17 @@ def describe_interval(summary: Summary, start_time: float, end_time: float) -> S
     }
 
 
+def read_idle_seconds(cores: list[int]) -> float:
+    """Returns the mean time for which `cores` have been idle since the boot."""
+    rows = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").read_text().splitlines()}
+    idle_ticks = sum(int(ticks) for core in cores for ticks in rows[f"cpu{core}"][3:5])
+    return idle_ticks / os.sysconf("SC_CLK_TCK") / len(cores)
+
+
 def measure_run(options: argparse.Namespace) -> Summary:
     job_names = options.jobs.split(",")
-    topology = Topology(len(parse_cores(options.server_cores)), thread_count=1)
+    cores = parse_cores(options.server_cores)
+    topology = Topology(len(cores), thread_count=1)
     with start_cluster(options, topology=topology) as cluster:
         cluster.run_bench(f"purlane --players={options.players} --phases=create,fill")
         period_seconds = options.job_seconds + options.pause_seconds
@@ -233,7 +265,11 @@ def measure_run(options: argparse.Namespace) -> Summary:
             job_start_time = start_time + options.warmup_seconds + index * period_seconds
             sleep_until(job_start_time)
             kind, _, argument = job_name.partition("-")
+            started_at, idle_seconds = time.time(), read_idle_seconds(cores)
             result = JOBS[kind](cluster, int(argument or 0), job_start_time + options.job_seconds)
+            if kind == "none":
+                sleep_until(job_start_time + options.job_seconds)
+            result["idle_percent"] = round(100 * (read_idle_seconds(cores) - idle_seconds) / (time.time() - started_at))
             results.append((job_name, job_start_time, result))
         summary = cluster.finish_bench(bench) if options.rate else {"timeline": [], "verified": None}
     jobs = [
