@@ -9,6 +9,7 @@
 use crate::arrival::{Arrival, DatedStream, MAX_REQUEST_LIFETIME};
 use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::LARGE_STEP_BYTES;
 use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::{Backend, Server};
 use futures_util::future::select;
@@ -398,7 +399,12 @@ async fn write_message<B>(
     message: &[u8],
 ) -> Result<(), Termination> {
     let write = async {
-        stream.write_all(message).await?;
+        for (index, part) in message.chunks(LARGE_STEP_BYTES).enumerate() {
+            if index > 0 {
+                tokio::task::yield_now().await;
+            }
+            stream.write_all(part).await?;
+        }
         stream.flush().await
     };
     let result = timer.run_until(Instant::now() + server.config.transfer_timeout, write).await;

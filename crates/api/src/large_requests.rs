@@ -2,7 +2,7 @@
 //!
 //! | Shared resource | Rule for large requests |
 //! | --- | --- |
-//! | The API thread | One large step runs in each pass, and another thread hashes and decodes a large body |
+//! | The API thread | One large step runs in each pass, a page is encoded in several, and another thread hashes and decodes a large body |
 //! | Turns, peer connections and logs | Few bytes of large writes are in the cluster at once; the others wait here |
 //! | Memory | A multi-item read waits for capacity only after a sample has shown that its result is large |
 //!
@@ -15,11 +15,13 @@ use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::{Backend, Operation, Server};
 use std::{pin::pin, sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Handling this many bytes takes a few hundred microseconds.
 pub(crate) const LARGE_STEP_BYTES: usize = 256 << 10;
+/// A large response is encoded in steps of this size, each of which takes about 100 microseconds.
+const ENCODING_STEP_BYTES: usize = 64 << 10;
 /// A smaller body is hashed and decoded in about a millisecond, on the API thread.
 const LARGE_BODY_BYTES: usize = 512 << 10;
 /// The size of the writes of large requests that a node submits at once.
@@ -45,16 +47,25 @@ impl<B: Backend> Server<B> {
         }
     }
 
+    /// Returns the steps for encoding items of `size_bytes`. Large results take turns, so few are half encoded at a time.
+    pub(crate) async fn begin_encoding(&self, size_bytes: usize) -> ApiResult<EncodingSteps<'_>> {
+        let mut steps = EncodingSteps { guard: None, step_bytes: 0 };
+        if size_bytes > UNCOUNTED_BUFFER_BYTES {
+            self.check_buffered_bytes(2)?;
+        }
+        if size_bytes >= LARGE_STEP_BYTES {
+            let mut reservation = Reservation::new(&self.config.buffered_bytes);
+            reservation.grow_to(size_bytes, usize::MAX);
+            steps.guard = Some((Box::pin(self.large_step.lock()).await, reservation));
+            tokio::task::yield_now().await;
+        }
+        Ok(steps)
+    }
+
     /// Returns when the caller may encode the items of a result, which have `size_bytes`. Any number of requests can be
     /// admitted before the first returns, so this can still refuse one.
     pub(crate) async fn admit_response(&self, size_bytes: usize) -> ApiResult {
-        if size_bytes > UNCOUNTED_BUFFER_BYTES {
-            self.check_buffered_bytes(2)?;
-            let mut reservation = Reservation::new(&self.config.buffered_bytes);
-            reservation.grow_to(size_bytes, usize::MAX);
-            self.wait_for_large_step(size_bytes).await;
-        }
-        Ok(())
+        self.begin_encoding(size_bytes).await.map(drop)
     }
 
     /// Replaces an encoded `result` with an error if it is large and the memory is full. JSON can be 45 times larger than
@@ -163,6 +174,24 @@ impl<B: Backend> Server<B> {
             Ok(reservation)
         } else {
             Err(create_read_refusal(limit_bytes))
+        }
+    }
+}
+
+/// Lets the thread serve its other connections, and its shard, while it encodes a large result.
+pub(crate) struct EncodingSteps<'a> {
+    /// `None` for a small result, which is encoded in one step.
+    guard: Option<(MutexGuard<'a, ()>, Reservation<'a>)>,
+    step_bytes: usize,
+}
+
+impl EncodingSteps<'_> {
+    /// Counts `size_bytes` of work, and yields if they have completed a step.
+    pub(crate) async fn record_work(&mut self, size_bytes: usize) {
+        self.step_bytes += size_bytes;
+        if self.guard.is_some() && self.step_bytes >= ENCODING_STEP_BYTES {
+            self.step_bytes = 0;
+            tokio::task::yield_now().await;
         }
     }
 }

@@ -12,7 +12,7 @@ use super::expression_memory::ExpressionMemory;
 use super::index_reads::{IndexPage, IndexRead};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
+use crate::large_requests::{EncodingSteps, LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
 use coppicedb_model::{
     CHEAP_EVALUATION_BYTES, Condition, Direction, EvaluationBudget, ExpressionBinder, ExpressionNames,
@@ -221,8 +221,9 @@ fn limit_evaluation_cost(page: &mut Page, expressions: &Expressions) -> ApiResul
 }
 
 /// Appends the matching items and returns their number. Ends `page` once its JSON has reached its limit.
-fn write_items(
+async fn write_items(
     page: &mut Page,
+    mut steps: EncodingSteps<'_>,
     is_match: impl Fn(&Item) -> bool,
     expressions: &Expressions,
     write_match: impl Fn(&mut Vec<u8>, &Item),
@@ -243,6 +244,7 @@ fn write_items(
             write_match(begin_element(output), item);
             match_count += 1;
         }
+        steps.record_work(item.as_bytes().len() + ITEM_OVERHEAD_BYTES).await;
     }
     output.push(b']');
     match_count
@@ -341,7 +343,7 @@ impl<B: Backend> Call<'_, B> {
         };
         let cost_bytes = limit_evaluation_cost(&mut page, expressions)?;
         let memory_bytes = measure_page(&page) + page.items.len() * ITEM_OVERHEAD_BYTES;
-        self.server.admit_response(memory_bytes).await?;
+        let steps = self.server.begin_encoding(memory_bytes).await?;
         // A large page has just waited for its step.
         if memory_bytes < LARGE_STEP_BYTES && cost_bytes > CHEAP_EVALUATION_BYTES {
             self.server.wait_for_large_step(cost_bytes).await;
@@ -357,7 +359,7 @@ impl<B: Backend> Call<'_, B> {
                 Some(read) => read.index.schema.project_item(&table.key_schema, item).write_json(output),
                 None => write_item(output, item, expressions.projection.as_ref()),
             };
-            write_items(&mut page, is_match, expressions, write_match, output)
+            write_items(&mut page, steps, is_match, expressions, write_match, output).await
         };
         write_member(output, "Count", &match_count);
         write_member(output, "ScannedCount", &page.items.len());
