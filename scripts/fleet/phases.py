@@ -136,9 +136,10 @@ class PhaseRunner:
         self._measure_step(phase, self._build_game_load(), side_task=lambda: self._kill_nodes(machine_indexes, phase))
 
     def _run_controller_loss(self, phase: Phase) -> None:
-        """Kills the nodes on two of the controller's three machines."""
+        """Kills the nodes on a majority of the controller's machines."""
         machines = self._observer.describe_cluster().get("controller_machines", []) if self._is_observer() else []
-        self._pass_barrier({f"controller_{rank}": index for rank, index in enumerate(machines[:2])})
+        majority = machines[: len(machines) // 2 + 1]
+        self._pass_barrier({f"controller_{rank}": index for rank, index in enumerate(majority)})
         machine_indexes = list(self._agreement.totals.values())
         self._measure_step(phase, self._build_game_load(), side_task=lambda: self._kill_nodes(machine_indexes, phase))
 

@@ -95,6 +95,11 @@ impl Budget {
         self.lock_state().controller.should_shed_writes(now)
     }
 
+    /// Returns whether the process has foreground requests, so that long steps would delay somebody.
+    pub fn is_foreground_active(&self, now: Duration) -> bool {
+        self.lock_state().controller.is_foreground_active(now)
+    }
+
     /// Returns the counters and the current share.
     pub fn get_statistics(&self, now: Duration) -> BudgetStatistics {
         let state = self.lock_state();

@@ -88,7 +88,11 @@ impl ShareController {
     /// Returns `None` if there is no limit.
     pub fn get_share(&self, kind: JobKind, now: Duration) -> Option<f64> {
         let is_shed = kind.adds_backlog() && self.should_shed_writes(now);
-        (now < self.active_until).then_some(if is_shed { MIN_SHARE * self.core_count } else { self.share })
+        self.is_foreground_active(now).then_some(if is_shed { MIN_SHARE * self.core_count } else { self.share })
+    }
+
+    pub fn is_foreground_active(&self, now: Duration) -> bool {
+        now < self.active_until
     }
 
     pub fn should_shed_writes(&self, now: Duration) -> bool {

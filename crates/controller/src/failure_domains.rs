@@ -6,10 +6,15 @@
 
 use coppicedb_protocol::{ClusterMap, NodeId, NodeRecord, NodeState};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The replicas of a group in a cluster that has at least this many processes.
 pub(crate) const REPLICA_COUNT: usize = 3;
+/// The replicas of the controller in a cluster that has enough machines.
+const CONTROLLER_REPLICA_COUNT: usize = 5;
+/// Those machines, of which each of three or more zones counts with at most [`REPLICA_COUNT`]. The spare ones let a lost
+/// replica be replaced without giving one zone a majority.
+const MIN_MACHINE_COUNT_FOR_FIVE_REPLICAS: usize = 9;
 
 /// A kind of failure domain, from the widest to the narrowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,14 +37,14 @@ impl DomainLevel {
         })
     }
 
-    /// Returns one node of each of the first [`REPLICA_COUNT`] domains. No rule depends on further domains.
+    /// Returns one node of each of the first [`CONTROLLER_REPLICA_COUNT`] domains. No rule depends on further ones.
     fn sample_domains<'a>(self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Vec<&'a NodeRecord> {
         let mut samples = Vec::new();
         for node in nodes {
             if self.is_separate(node, &samples) {
                 samples.push(node);
             }
-            if samples.len() == REPLICA_COUNT {
+            if samples.len() == CONTROLLER_REPLICA_COUNT {
                 break;
             }
         }
@@ -49,7 +54,7 @@ impl DomainLevel {
 
 /// Returns the number of replicas that a group can have on `nodes`.
 pub(crate) fn count_possible_replicas<'a>(nodes: impl Iterator<Item = &'a NodeRecord>) -> usize {
-    DomainLevel::Process.sample_domains(nodes).len()
+    DomainLevel::Process.sample_domains(nodes).len().min(REPLICA_COUNT)
 }
 
 /// Returns the nodes that are not gateway-only, the removed ones included.
@@ -57,7 +62,22 @@ fn iterate_storage_nodes(map: &ClusterMap) -> impl Iterator<Item = &NodeRecord> 
     map.nodes.values().filter(|node| !node.is_gateway_only)
 }
 
-/// Returns the number of replicas that the planner gives each group.
+/// Returns the number of replicas that the planner gives the controller.
+pub(crate) fn get_controller_replica_count(map: &ClusterMap) -> usize {
+    let mut machines = BTreeMap::<_, BTreeSet<_>>::new();
+    for node in iterate_storage_nodes(map).filter(|node| matches!(node.state, NodeState::Up | NodeState::Down)) {
+        machines.entry(&node.zone).or_default().insert(&node.machine);
+    }
+    let max_zone_count = if machines.len() < REPLICA_COUNT { usize::MAX } else { REPLICA_COUNT };
+    let machine_count: usize = machines.values().map(|zone| zone.len().min(max_zone_count)).sum();
+    if machine_count >= MIN_MACHINE_COUNT_FOR_FIVE_REPLICAS {
+        CONTROLLER_REPLICA_COUNT
+    } else {
+        get_planned_replica_count(map)
+    }
+}
+
+/// Returns the number of replicas that the planner gives each data group.
 pub(crate) fn get_planned_replica_count(map: &ClusterMap) -> usize {
     let full_count = get_full_replica_count(map);
     let mut process_ids = BTreeSet::new();
@@ -102,7 +122,7 @@ impl<'a> FailureDomains<'a> {
     }
 
     fn has_too_few_domains(&self, level: DomainLevel, domain_count: usize, member_count: usize) -> bool {
-        domain_count < self.existing[level as usize].len().min(member_count)
+        domain_count < self.existing[level as usize].len().min(member_count).min(REPLICA_COUNT)
     }
 
     /// Returns whether two of `members` share a domain although the cluster has one more of that level.
@@ -110,6 +130,15 @@ impl<'a> FailureDomains<'a> {
         DomainLevel::ALL.into_iter().any(|level| {
             self.has_too_few_domains(level, level.sample_domains(self.iterate_records(members)).len(), members.len())
         })
+    }
+
+    /// Returns the most members that a zone may have. Two of five are no majority.
+    pub fn get_max_zone_member_count(&self) -> usize {
+        if self.existing[DomainLevel::Zone as usize].len() < REPLICA_COUNT {
+            usize::MAX
+        } else {
+            CONTROLLER_REPLICA_COUNT / 2
+        }
     }
 
     /// Returns whether a new group of `member_count` available nodes can avoid being colocated.

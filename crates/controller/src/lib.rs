@@ -22,7 +22,7 @@ pub use admin::loss_report::{GroupRecovery, ItemKey, RecoveredGroup, UncertainRa
 pub use admin::streams::{StreamArchiveStatus, StreamStatus};
 pub use admin::types::*;
 pub use agent::Agent;
-pub use controller::{Controller, LONG_POLL_TIMEOUT};
+pub use controller::{Controller, LONG_POLL_TIMEOUT, PlannerConfig};
 pub use failure_domains::DomainLevel;
 pub use interface::*;
 pub use messages::{encode_catalog_request, is_map_request};

@@ -8,10 +8,10 @@
 use crate::calls::CallOrigin;
 use crate::node::Node;
 use coppicedb_budget::{Budget, Job, JobKind, Observation, Step};
-use coppicedb_model::{POSITION_BYTES, TableId};
+use coppicedb_model::TableId;
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, ClientResult, ClusterMap, FeedRequest, FeedResponse, GroupRequest, GroupResponse,
-    GroupResult, MonotonicTime, ScanRequest, get_encoded_bytes,
+    GroupResult, MonotonicTime, NodeId, get_encoded_bytes,
 };
 use coppicedb_router::{CallToken, TryId};
 use rustc_hash::FxHashMap;
@@ -31,12 +31,6 @@ pub(crate) struct BulkCharge {
     pause: Duration,
 }
 
-/// Returns whether `scan` stays within one hash key, as a Query does.
-fn is_query(scan: &ScanRequest) -> bool {
-    let position = scan.range.start.get(..POSITION_BYTES);
-    position.is_some() && position == scan.range.end.get(..POSITION_BYTES)
-}
-
 /// Returns the work that `request` itself carries, if it is a bulk request.
 pub(crate) fn classify_request(request: &GroupRequest) -> Option<Step> {
     let create_job = |kind, key: &[u8]| Job { kind, id: TableId::from_key(key).0.into() };
@@ -46,7 +40,7 @@ pub(crate) fn classify_request(request: &GroupRequest) -> Option<Step> {
         item_count: item_count as u64,
     };
     match request {
-        GroupRequest::Scan(scan) if !is_query(scan) => {
+        GroupRequest::Scan(scan) if !scan.is_query() => {
             Some(Step::from_bytes(create_job(JobKind::Scan, &scan.range.start), 0))
         }
         GroupRequest::Write { write, call } if call.is_in_batch => Some(create_load(&write.key, 1)),
@@ -90,12 +84,23 @@ fn measure_response(response: &GroupResponse) -> (usize, usize) {
 pub(crate) struct ShardBudget {
     pub budget: Budget,
     pub observation: Observation,
+    /// The peers whose stores are near their backlog limits, as of the last report to the budget.
+    backlogged_peer_ids: Vec<NodeId>,
     next_report_at: MonotonicTime,
 }
 
 impl ShardBudget {
     pub fn new(budget: Budget) -> Self {
-        Self { budget, observation: Observation::default(), next_report_at: MonotonicTime::default() }
+        let (observation, next_report_at) = Default::default();
+        Self { budget, observation, backlogged_peer_ids: Vec::new(), next_report_at }
+    }
+
+    /// Returns whether a leader must refuse batch writes, because its own store or that of one of its group's
+    /// `member_ids` is near the backlog at which the foreground's writes would wait.
+    pub fn should_shed_batch_writes(&self, member_ids: &[NodeId], now: MonotonicTime) -> bool {
+        let has_backlogged_member = self.backlogged_peer_ids.iter().any(|node_id| member_ids.contains(node_id));
+        self.budget.should_shed_writes(now.into())
+            || (has_backlogged_member && self.budget.is_foreground_active(now.into()))
     }
 
     /// Counts a request that the shard sends or executes, if a client waits for it and it is no bulk request.
@@ -104,7 +109,7 @@ impl ShardBudget {
             return;
         }
         let key = match request {
-            GroupRequest::Scan(scan) => Some(&scan.range.start).filter(|_| is_query(scan)),
+            GroupRequest::Scan(scan) => Some(&scan.range.start).filter(|_| scan.is_query()),
             GroupRequest::Write { call, .. } if call.is_in_batch => None,
             _ => request.iterate_item_keys().next(),
         };
@@ -160,14 +165,17 @@ impl HeldResponses {
 impl Node {
     /// Takes the delays of this turn, and reports to the budget when that is due.
     pub(crate) fn observe_foreground(&mut self, timer_lateness: Duration) {
-        let ShardBudget { budget, observation, next_report_at } = &mut self.peers.budget;
+        let ShardBudget { budget, observation, backlogged_peer_ids, next_report_at } = &mut self.peers.budget;
         if !timer_lateness.is_zero() {
             observation.record_delay(timer_lateness.saturating_sub(TIMER_RESOLUTION));
         }
         self.peers.network.drain_frame_delays().for_each(|delay| observation.record_delay(delay));
         if self.now >= *next_report_at {
             *next_report_at = self.now + Observation::INTERVAL;
-            observation.is_storage_behind = self.host.get_storage().is_near_write_backlog();
+            let storage = self.host.get_storage();
+            observation.is_storage_behind = storage.is_near_write_backlog() || storage.get_health().is_backlogged;
+            self.slowness.set_storage_behind(observation.is_storage_behind, self.now);
+            *backlogged_peer_ids = self.slowness.list_backlogged_peers(self.now);
             budget.record_observation(std::mem::take(observation), self.now.into());
         }
     }

@@ -1,7 +1,7 @@
 //! The configuration, output, errors and metrics of a [`crate::Node`].
 
 use coppicedb_budget::{Budget, BudgetStatistics};
-use coppicedb_controller::AdminResult;
+use coppicedb_controller::{AdminResult, PlannerConfig};
 use coppicedb_network::{BatchingConfig, PeerCounters};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{
@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub settings: ClusterSettings,
     /// Settings of data group leaders.
     pub partition: PartitionConfig,
+    /// Where the controller plans, if this node leads it.
+    pub planner: PlannerConfig,
     /// Timeouts and limits of replication.
     pub replica: ReplicaConfig,
     /// Timeouts and limits of routing.
@@ -68,6 +70,7 @@ impl NodeConfig {
             memory_bytes: 2 << 30,
             settings: ClusterSettings::default(),
             partition: PartitionConfig::default(),
+            planner: PlannerConfig::default(),
             replica: ReplicaConfig { log_memory_bytes: usize::MAX, ..ReplicaConfig::default() },
             router: RouterConfig::default(),
             batching: BatchingConfig::default(),

@@ -133,7 +133,7 @@ impl Node {
             map: Arc::default(),
             agent: Agent::new(agent_config, agent_record, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
             host,
-            groups: LedGroups::new(config.partition, config.memory_bytes / 4, rng.fork()),
+            groups: LedGroups::new(config.partition, config.planner, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
             peers: Peers::new(id, rng.u64(..), config.batching, budget),
             slowness,

@@ -13,6 +13,7 @@ pub(crate) struct QueueingDelayMeter {
     due_at: Option<MonotonicTime>,
     /// The lateness of the last two timers.
     samples: [Duration; 2],
+    request_delay: Duration,
 }
 
 impl QueueingDelayMeter {
@@ -28,9 +29,14 @@ impl QueueingDelayMeter {
         self.due_at = Some(next_deadline.max(now));
     }
 
-    /// Returns the lower of the samples, so that one long turn or a pause of the process does not count as a queue.
+    /// Records how long the requests that earlier turns have deferred have waited. No timer waits behind them.
+    pub fn set_request_delay(&mut self, delay: Duration) {
+        self.request_delay = delay;
+    }
+
+    /// Uses the lower of the samples, so that one long turn or a pause of the process does not count as a queue.
     pub fn get_delay(&self) -> Duration {
-        self.samples[0].min(self.samples[1])
+        self.samples[0].min(self.samples[1]).max(self.request_delay)
     }
 }
 

@@ -25,6 +25,15 @@ impl ConflictRule {
         Self { raises_timestamps: false, queues_prepares: false, shares_commuting_updates: false };
 }
 
+/// The limit of the clients' requests that the leaders of one node execute in a turn.
+#[derive(Clone, Copy, Debug)]
+pub struct TurnLimit {
+    /// A smaller cluster has no limit, because the windows of its few gateways keep a turn short.
+    pub min_node_count: usize,
+    /// Further requests wait for a later turn.
+    pub max_request_count: usize,
+}
+
 /// Settings of a data group's leader. No promise but the two record lifetimes depends on a duration.
 #[derive(Clone, Debug)]
 pub struct PartitionConfig {
@@ -54,6 +63,8 @@ pub struct PartitionConfig {
     pub max_pending_update_bytes: usize,
     /// The queueing delay above which a very hot leader suspends the requests for its migrating leaves.
     pub suspension_queueing_delay: Duration,
+    /// See [`TurnLimit`].
+    pub turn_limit: TurnLimit,
     /// The size at which a change log drops its records, so that an unreachable archive stops no write.
     pub max_change_log_bytes: u64,
     /// The size of a feed's queue above which the group refuses the writes and prepares of its table.
@@ -77,6 +88,7 @@ impl Default for PartitionConfig {
             max_handoff_bytes: 8 << 20,
             max_pending_update_bytes: 32 << 20,
             suspension_queueing_delay: Duration::from_millis(10),
+            turn_limit: TurnLimit { min_node_count: 65, max_request_count: 512 },
             max_change_log_bytes: 1 << 30,
             max_feed_queue_bytes: 256 << 20,
             tombstone_delay: Duration::from_secs(10),

@@ -27,7 +27,7 @@ mod timer;
 mod tree;
 mod versions;
 
-pub use config::{ConflictRule, PartitionConfig};
+pub use config::{ConflictRule, PartitionConfig, TurnLimit};
 pub use expiry::{ExpiryDemand, ExpiryPermit};
 pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;

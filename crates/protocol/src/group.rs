@@ -8,7 +8,7 @@ use crate::{
     ItemWrite, LogIndex, NodeId, Overload, ReadItems, ScanRequest, Term, Timestamp, WriteRejection, WriteResult,
 };
 use bytes::Bytes;
-use coppicedb_model::{Item, Key, KeyRange, Projection, TableId};
+use coppicedb_model::{Item, Key, KeyRange, POSITION_BYTES, Projection, TableId};
 use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 use std::time::Duration;
@@ -235,7 +235,20 @@ pub enum GroupRequest {
     OtherVotes { attempt: AttemptId, keys: Keys, timestamp: Timestamp },
 }
 
+impl ScanRequest {
+    /// Returns whether the range stays within one hash key, as that of a Query does.
+    pub fn is_query(&self) -> bool {
+        let position = self.range.start.get(..POSITION_BYTES);
+        position.is_some() && position == self.range.end.get(..POSITION_BYTES)
+    }
+}
+
 impl GroupRequest {
+    /// Returns whether a client waits for the request, so that it may wait or fail early under load.
+    pub fn is_client_request(&self) -> bool {
+        self.is_client_write() || matches!(self, Self::Read { .. } | Self::Scan(_))
+    }
+
     /// Returns whether a late execution could change an item, so that the request needs a deadline in the receiver's
     /// clock. These are also the requests that are refused while the disk is full or backlogged.
     pub fn is_client_write(&self) -> bool {

@@ -203,6 +203,8 @@ pub struct PartitionCounters {
     pub fence_count: u64,
     /// Tries of requests that waited for the next log entry, because the open batch was full.
     pub deferred_write_count: u64,
+    /// Clients' requests that waited because their turn had reached its limit.
+    pub deferred_request_count: u64,
     /// Migrations whose seal waited for intents to be resolved, because the handoff would have exceeded its limit.
     pub oversized_handoff_count: u64,
     /// The monotonic time from the prepare of each intent, in whichever group, to its commit or release here.

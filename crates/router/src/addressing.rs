@@ -110,11 +110,6 @@ impl Resolver<'_> {
     }
 }
 
-/// Returns whether a client waits for `request`, so that it may fail early under load.
-pub(crate) fn is_client_request(request: &GroupRequest) -> bool {
-    request.is_client_write() || matches!(request, GroupRequest::Read { .. } | GroupRequest::Scan(_))
-}
-
 /// Splits `request` into one part for each distinct value of `targets`.
 pub(crate) fn split_request<T: Copy + Eq>(request: GroupRequest, targets: &[T]) -> Vec<(T, GroupRequest)> {
     let split_keys = |keys: Keys, create_part: &dyn Fn(Keys) -> GroupRequest| {

@@ -6,7 +6,7 @@
 //! Invariants: a prepare is sent again only if no earlier try can have been executed. Any other call that may have been
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
 
-use crate::addressing::{Resolver, Target, is_client_request, split_request};
+use crate::addressing::{Resolver, Target, split_request};
 use crate::flow::{Charge, FlowControl};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
@@ -353,7 +353,7 @@ impl Calls {
             && (call.previous_sequence + 1..current_try.sequence).contains(&try_id.sequence)
             && result.is_ok()
             && call.progress.fixed_group_id.is_none()
-            && !is_client_request(&call.request)
+            && !call.request.is_client_request()
         {
             self.late_reply_count += 1;
             self.outages.observe_answer(current_try.group_id);
@@ -421,13 +421,13 @@ impl Calls {
             self.flow.move_charge(&mut call.charge, Some(group_id));
         }
         // A write that may have been executed has an unknown outcome only at its deadline.
-        if !is_first_try && is_client_request(&call.request) && !call.progress.is_maybe_executed {
+        if !is_first_try && call.request.is_client_request() && !call.progress.is_maybe_executed {
             let count_other_calls = || self.flow.count_client_calls(group_id).saturating_sub(1);
             if let Some(overload) = self.outages.find_refusal(group_id, count_other_calls, context.now) {
                 return self.complete_call(index, Err(GroupError::Overloaded(overload)));
             }
         }
-        if !is_client_request(&call.request)
+        if !call.request.is_client_request()
             && let Err(next_try_at) = self.outages.admit_background_try(context, group_id)
         {
             call.progress.delay_count += 1;
@@ -488,7 +488,7 @@ impl Calls {
         let Try { group_id, node_id, sent_at, .. } = current_try;
         let round_trip = self.round_trips.get_median();
         let round_trip_count =
-            if is_client_request(&self.calls[index].request) { 0 } else { BACKGROUND_ROUND_TRIP_COUNT };
+            if self.calls[index].request.is_client_request() { 0 } else { BACKGROUND_ROUND_TRIP_COUNT };
         if context.now - sent_at >= self.try_timeout + round_trip * round_trip_count {
             context.transport.report_timeout(node_id);
             self.leaders.reject_node(context, group_id, node_id);
@@ -561,7 +561,7 @@ impl Calls {
     fn handle_error(&mut self, context: &RouterContext<'_>, index: usize, failed_try: Try, error: GroupError) {
         let Try { group_id, node_id, .. } = failed_try;
         let Call { request, progress, .. } = &mut self.calls[index];
-        let may_fail_early = is_client_request(request) && !(progress.is_maybe_executed && request.is_client_write());
+        let may_fail_early = request.is_client_request() && !(progress.is_maybe_executed && request.is_client_write());
         match error {
             GroupError::NotLeader { leader } => {
                 let leader = leader.filter(|&leader| leader != node_id);
@@ -644,7 +644,7 @@ impl Calls {
         let mut due =
             context.now + if is_shed_batch_item(request, &error) { delay.max(SHED_BATCH_DELAY) } else { delay };
         // Retries that end a pause together share one frame. A prepare would keep its attempt's intents meanwhile.
-        if is_client_request(request) && !matches!(request, GroupRequest::Prepare(_)) {
+        if request.is_client_request() && !matches!(request, GroupRequest::Prepare(_)) {
             due = due.max(self.flow.get_pause_end(*charge));
         }
         if progress.delay_count >= MAX_PREPARE_DELAY_COUNT && matches!(request, GroupRequest::Prepare(_)) {

@@ -11,12 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth, RecoveredGroup, UncertainRange};
 use coppicedb_model::{KeyFormat, KeyPosition, TableId};
-use coppicedb_protocol::{ClientRequest, ClientResponse, GroupId, NodeId, PartitionKind, TransactionResult};
+use coppicedb_protocol::{
+    ClientRequest, ClientResponse, GroupId, GroupRecord, NodeId, PartitionKind, TransactionResult,
+};
 use fastrand::Rng;
 use futures::future::{join, join_all, try_join4};
 
 use crate::faults::inject_faults;
-use crate::operator::POLL_INTERVAL;
+use crate::operator::{POLL_INTERVAL, REPLICA_COUNT};
 use crate::profile::{MAX_MACHINE_COUNT, Profile, choose_duration};
 use crate::scenario::PHASE_TIMEOUT;
 use crate::simulation::{SeedReport, Simulation, run_simulation};
@@ -50,7 +52,7 @@ fn is_listed<'a>(mut ranges: impl Iterator<Item = &'a UncertainRange>, address: 
 }
 
 impl Simulation {
-    async fn run_group_loss(&self) -> Result<()> {
+    pub(crate) async fn run_group_loss(&self) -> Result<()> {
         let workloads = self.run_phase("bootstrap", PHASE_TIMEOUT, self.bootstrap_cluster()).await?;
         let table_id = self.run_phase("table", PHASE_TIMEOUT, self.create_table(TABLE_NAME)).await?;
         let log = WriteLog::default();
@@ -97,6 +99,29 @@ impl Simulation {
         }
     }
 
+    /// Returns the machines to destroy, and the one that lags. Of a controller with five replicas, they are a majority
+    /// and a fourth. No group loses all its replicas.
+    fn choose_lost_machines(&self, rng: &mut Rng) -> (Vec<MachineIndex>, MachineIndex) {
+        let map = self.find_latest_map().expect("the cluster is replicated");
+        let world = self.get_world();
+        let list_machines =
+            |group: &GroupRecord| Vec::from_iter(group.members.iter().filter_map(|&id| world.find_machine(id)));
+        let controller_machines = list_machines(&map.groups[&GroupId::CONTROLLER]);
+        let (mut machines, lost_count) = if controller_machines.len() > REPLICA_COUNT {
+            (controller_machines, LOST_MACHINE_COUNT + 1)
+        } else {
+            (world.list_data_machines(), LOST_MACHINE_COUNT)
+        };
+        loop {
+            rng.shuffle(&mut machines);
+            let lost_machines = &machines[..lost_count];
+            if map.groups.values().all(|group| list_machines(group).iter().any(|index| !lost_machines.contains(index)))
+            {
+                return (lost_machines.to_vec(), machines[lost_count]);
+            }
+        }
+    }
+
     /// Returns the nodes of the destroyed machines, each of which has a successor with an empty disk.
     async fn destroy_machines(&self, log: &WriteLog) -> Vec<NodeId> {
         let mut rng = self.fork_rng();
@@ -104,9 +129,7 @@ impl Simulation {
         let replicated_count = log.addresses.borrow().len();
         self.wait_until_replicated(None).await;
         log.replicated_count.set(replicated_count);
-        let mut machines = self.get_world().list_data_machines();
-        rng.shuffle(&mut machines);
-        let (lost_machines, laggard) = (&machines[..LOST_MACHINE_COUNT], machines[LOST_MACHINE_COUNT]);
+        let (lost_machines, laggard) = self.choose_lost_machines(&mut rng);
         let image = (rng.u8(..3) == 0).then(|| self.get_world().machines[laggard].disk.create_image());
         let mut lag = choose_duration(&mut rng, 20.0..3e3);
         if image.is_some() {
@@ -128,7 +151,7 @@ impl Simulation {
             world.add_count("survivor has an old disk", 1);
         }
         let node_ids = lost_machines.iter().filter_map(|&machine| world.machines[machine].node_id).collect();
-        for &machine in lost_machines {
+        for machine in lost_machines {
             world.stop_process(machine, Termination::PowerLoss);
             world.erase_disk(machine);
             world.start_process(machine);

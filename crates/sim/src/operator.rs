@@ -7,8 +7,8 @@ use anyhow::{Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, LEDGER_TABLE_NAME, NodeId,
-    NodeState, PartitionKind, TableChange, TableRecord, TableSettings, UNKNOWN_TRY_NUMBER,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, GroupId,
+    LEDGER_TABLE_NAME, NodeId, NodeState, PartitionKind, TableChange, TableRecord, TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 
@@ -20,6 +20,7 @@ use coppicedb_node::REQUEST_TIMEOUT;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub(crate) const REPLICA_COUNT: usize = 3;
+const LARGE_CONTROLLER_REPLICA_COUNT: usize = 5;
 /// A status can be stale for an election timeout, so full replication must last for this many polls.
 const STABLE_POLL_COUNT: u32 = 5;
 /// A node with an old disk is declared lost once it has been awaited, while it answers, in this many polls.
@@ -152,7 +153,7 @@ impl Simulation {
         status.groups.iter().all(|group| {
             group.health == GroupHealth::Healthy
                 && group.waiting_for.is_empty()
-                && group.healthy_members.len() == REPLICA_COUNT
+                && is_replica_count_valid(group.id, group.healthy_members.len())
                 && group.members.iter().all(|&node_id| self.get_world().find_machine(node_id).is_some())
                 && self.is_spread(&group.members)
         })
@@ -213,4 +214,8 @@ impl Simulation {
             self.wait_until_replicated(None).await;
         }
     }
+}
+
+pub(crate) fn is_replica_count_valid(group_id: GroupId, count: usize) -> bool {
+    count == REPLICA_COUNT || (group_id == GroupId::CONTROLLER && count == LARGE_CONTROLLER_REPLICA_COUNT)
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use coppicedb_protocol::{ClusterMap, NodeId, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord, NodeState};
 
-use crate::operator::REPLICA_COUNT;
+use crate::operator::{REPLICA_COUNT, is_replica_count_valid};
 use crate::simulation::Simulation;
 use crate::topology::DomainKind;
 use crate::world::MachineIndex;
@@ -33,7 +33,12 @@ fn check_change(old_map: &ClusterMap, new_map: &ClusterMap, kind: DomainKind) ->
     for group in new_map.groups.values() {
         let old_members = old_map.groups.get(&group.id).map_or(&[][..], |group| &group.target_members);
         let old_shared_count = old_members.len() - count_member_domains(old_map, old_members);
-        let expected_count = group.target_members.len().saturating_sub(old_shared_count).min(cluster_domain_count);
+        let member_count = group.target_members.len();
+        let expected_count = if member_count.max(old_members.len()) > REPLICA_COUNT {
+            count_member_domains(old_map, old_members).min(REPLICA_COUNT).min(cluster_domain_count)
+        } else {
+            member_count.saturating_sub(old_shared_count).min(cluster_domain_count)
+        };
         let domain_count = count_member_domains(new_map, &group.target_members);
         ensure!(
             domain_count >= expected_count,
@@ -51,7 +56,7 @@ fn check_replica_counts(old_map: &ClusterMap, new_map: &ClusterMap) -> Result<()
     for old_group in old_map.groups.values().filter(|group| group.is_active) {
         let group = &new_map.groups[&old_group.id];
         ensure!(
-            group.target_members.len() >= old_group.target_members.len().min(process_count),
+            group.target_members.len() >= old_group.target_members.len().min(process_count).min(REPLICA_COUNT),
             "a placement has shrunk although process_count={process_count}: {old_group:?}, {group:?}"
         );
     }
@@ -93,6 +98,9 @@ impl Simulation {
                 check_change(&old_map, &new_map, DomainKind::Zone)?;
                 check_replica_counts(&old_map, &new_map)?;
                 check_processes(&new_map)?;
+                if new_map.groups.get(&GroupId::CONTROLLER).is_some_and(|group| group.members.len() >= 5) {
+                    self.count_branch("map version with five voters");
+                }
                 if has_canceled_move(&old_map, &new_map) {
                     self.count_branch("move canceled");
                 }
@@ -112,7 +120,7 @@ impl Simulation {
                 domains.collect::<BTreeSet<_>>().len()
             };
             count_machine_domains(&member_machines)
-                >= count_machine_domains(&world.list_data_machines()).min(members.len())
+                >= count_machine_domains(&world.list_data_machines()).min(members.len().min(REPLICA_COUNT))
         })
     }
 
@@ -131,7 +139,8 @@ impl Simulation {
             status.is_some_and(|status| {
                 status.leader.is_some()
                     && status.awaited_nodes.is_empty()
-                    && status.voters.len() == REPLICA_COUNT
+                    && status.voters.len() == group.target_members.len()
+                    && is_replica_count_valid(group.id, status.voters.len())
                     && status.voters.iter().all(|voter| group.target_members.contains(voter))
             })
         });

@@ -3,8 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use coppicedb_controller::PlannerConfig;
 use coppicedb_node::BatchingConfig;
-use coppicedb_partition::{ConflictRule, PartitionConfig};
+use coppicedb_partition::{ConflictRule, PartitionConfig, TurnLimit};
 use coppicedb_protocol::{ClusterSettings, SplitLimits};
 use coppicedb_replica::ReplicaConfig;
 use coppicedb_router::{FlowConfig, RouterConfig};
@@ -80,6 +81,7 @@ pub(crate) struct Profile {
     pub has_feeds: bool,
     pub settings: ClusterSettings,
     pub partition: PartitionConfig,
+    pub planner: PlannerConfig,
     pub replica: ReplicaConfig,
     pub router: RouterConfig,
     pub batching: BatchingConfig,
@@ -109,6 +111,7 @@ impl Profile {
             retry_percent: rng.u8(..30),
             settings: generate_settings(rng),
             partition: generate_partition_config(rng, faults.contains(&Fault::FreezeMachine), has_small_queues),
+            planner: PlannerConfig { min_job_group_count: rng.clone().usize(..20), ..PlannerConfig::default() },
             replica: generate_replica_config(rng),
             router: RouterConfig {
                 flow: generate_flow_config(rng, has_small_queues),
@@ -141,6 +144,21 @@ impl Profile {
             has_backup: rng.clone().u64(..).is_multiple_of(6),
             has_feeds: rng.clone().u64(..) % 5 < 2,
             gateway_only_count: [0, 0, 0, 0, 0, 0, 1, MAX_GATEWAY_ONLY_COUNT][rng.clone().usize(..8)],
+        }
+    }
+
+    /// Returns a profile whose controller has five replicas, until machines leave.
+    pub fn generate_large(rng: &mut Rng) -> Self {
+        let profile = Self::generate(rng);
+        Self {
+            machine_count: rng.usize(9..=10),
+            max_shard_count: 1,
+            topology: Topology::with_separate_hosts(rng.usize(1..=4)),
+            settings: ClusterSettings { groups_per_thread: 1, ..profile.settings },
+            gateway_only_count: 0,
+            has_backup: false,
+            has_feeds: false,
+            ..profile
         }
     }
 
@@ -185,6 +203,10 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_handoff_bytes: choose_magnitude(rng, 2e3..30e3) as usize,
         max_pending_update_bytes: PartitionConfig::default().max_pending_update_bytes,
         suspension_queueing_delay: Duration::ZERO,
+        turn_limit: TurnLimit {
+            min_node_count: rng.clone().usize(..30),
+            max_request_count: 1 << (rng.clone().u64(..) % 4),
+        },
         max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
         max_feed_queue_bytes: if has_small_queues { 5_000 } else { defaults.max_feed_queue_bytes },
         tombstone_delay: choose_duration(&mut rng.clone(), 10.0..1e3),

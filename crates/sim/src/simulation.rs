@@ -41,10 +41,20 @@ pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
 pub const FIRST_LOST_GROUP_SEED: u64 = 2_000_000_000;
 /// From this seed on, the ordinary scenario includes a rolling upgrade.
 pub const FIRST_UPGRADE_SEED: u64 = 3_000_000_000;
+/// From this seed on, the cluster has enough machines for five replicas of the controller. One seed in three loses three.
+pub const FIRST_FIVE_VOTER_SEED: u64 = 4_000_000_000;
 
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed);
+    if seed >= FIRST_FIVE_VOTER_SEED {
+        let profile = Profile::generate_large(&mut rng);
+        return if seed.is_multiple_of(3) {
+            run_simulation(profile, rng, async |simulation| simulation.run_group_loss().await)
+        } else {
+            run_simulation(profile, rng, run_scenario)
+        };
+    }
     if seed >= FIRST_UPGRADE_SEED {
         return run_upgrade_simulation(rng);
     }

@@ -3,7 +3,8 @@
 use std::num::NonZeroUsize;
 
 use coppicedb_sim::{
-    CampaignReport, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED, run_campaign, run_seed,
+    CampaignReport, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED,
+    run_campaign, run_seed,
 };
 
 #[global_allocator]
@@ -15,6 +16,7 @@ const SEEDS_PER_CORE: u64 = 200;
 const MAX_SEED_COUNT: u64 = 2_000;
 const OLD_COPY_SEED_COUNT: u64 = 60;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
+const FIVE_VOTER_SEED_COUNT: u64 = 15;
 const UPGRADE_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
@@ -102,6 +104,14 @@ fn test_upgrade_seeds_pass() {
     let counters = run_seeds(FIRST_UPGRADE_SEED..FIRST_UPGRADE_SEED + UPGRADE_SEED_COUNT).counters;
     for name in ["release rolled back", "finalization failed", "upgrade finalized", "old release refused"] {
         assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_five_voter_seeds_pass() {
+    let counters = run_seeds(FIRST_FIVE_VOTER_SEED..FIRST_FIVE_VOTER_SEED + FIVE_VOTER_SEED_COUNT).counters;
+    for name in ["map version with five voters", "machine destroyed", "write lost by a recovery"] {
+        assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
     }
 }
 

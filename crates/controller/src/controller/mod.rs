@@ -7,6 +7,7 @@ mod call_records;
 mod catalog;
 mod feeds;
 mod membership;
+mod planning;
 mod publication;
 mod refused_writes;
 mod registration;
@@ -18,13 +19,15 @@ mod warm_tables;
 
 use crate::admin::blocked_moves::explain_blocked_drain;
 use crate::messages::{ControllerRequest, ControllerResponse, Update, Watch};
-use crate::planner::{LoadBalancer, Observations, PlacementMove, plan_placement};
+use crate::planner::{LoadBalancer, Observations};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    GroupError, GroupId, GroupLeader, GroupRecord, GroupRequest, GroupResponse, GroupResult, LeaderContext,
-    LeaderOutput, MapPosition, MonotonicTime, NodeId, RequestId, Term, encode,
+    GroupError, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, LeaderContext, LeaderOutput,
+    MapPosition, MonotonicTime, NodeId, RequestId, Term, encode,
 };
+use planning::PendingPlan;
+pub use planning::PlannerConfig;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
 pub(crate) use state::build_recovery_effect;
@@ -46,6 +49,9 @@ pub struct Controller {
     /// Creation commands that no reply has carried yet.
     unsent_creations: FxHashMap<NodeId, Vec<GroupId>>,
     balancer: LoadBalancer,
+    planner: PlannerConfig,
+    /// No further round starts before it is applied.
+    pending_plan: Option<PendingPlan>,
     refused_nodes: registration::RefusedNodes,
     /// The nodes that were last told to report often.
     awaited_nodes: FxHashSet<NodeId>,
@@ -68,7 +74,7 @@ pub struct Controller {
 impl Controller {
     /// Reads the controller's state. The first leader finds an empty store, and takes the map of its bootstrapping
     /// node.
-    pub fn load(context: &mut LeaderContext<'_>) -> Self {
+    pub fn load(context: &mut LeaderContext<'_>, planner: PlannerConfig) -> Self {
         let state = MapState::start_leadership(context);
         Self {
             deletion_times: state.get_map().deleted_tables.keys().map(|&table_id| (context.now, table_id)).collect(),
@@ -80,6 +86,8 @@ impl Controller {
             group_reports: FxHashMap::default(),
             unsent_creations: FxHashMap::default(),
             balancer: LoadBalancer::default(),
+            planner,
+            pending_plan: None,
             refused_nodes: registration::RefusedNodes::default(),
             awaited_nodes: FxHashSet::default(),
             watches: VecDeque::new(),
@@ -117,40 +125,7 @@ impl Controller {
         }
 
         let has_changed = std::mem::take(&mut self.has_changed) || self.state.has_pending_changes();
-        if has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL {
-            self.last_placement_at = now;
-            self.observations.absences.update_nodes(now, self.state.get_map(), &self.observations.nodes);
-            for placement_move in plan_placement(self.state.get_map(), &self.observations) {
-                self.apply_placement_move(now, placement_move);
-            }
-            self.observations.absences.update_moves(self.state.get_map());
-            self.is_fully_replicated = self.check_full_replication();
-            self.is_available = self.check_availability();
-        }
-        self.state.write_version(context);
-
-        for (group_id, command) in self.balancer.plan_moves(now, self.state.get_map(), &self.observations) {
-            tracing::debug!(%group_id, ?command, "moving leaves");
-            // The destination must be durably active before it gets a leaf.
-            context.emit_durably(LeaderOutput::Call { call_id: 0, group_id, request: GroupRequest::Command(command) });
-        }
-    }
-
-    fn apply_placement_move(&mut self, now: MonotonicTime, placement_move: PlacementMove) {
-        tracing::debug!(?placement_move, "changing placement");
-        match placement_move {
-            PlacementMove::CreateGroup { target_members } => {
-                let leader = target_members[0];
-                let group_id = self.state.create_group(target_members);
-                self.unsent_creations.entry(leader).or_default().push(group_id);
-                self.group_reports.insert(group_id, (0, now));
-            }
-            PlacementMove::SetTarget { group_id, target_members } => {
-                let group = self.state.get_map().groups[&group_id].clone();
-                self.state.put_group(GroupRecord { target_members, ..group });
-                self.has_changed = true;
-            }
-        }
+        self.start_planning(context, has_changed || now - self.last_placement_at >= IDLE_PLACEMENT_INTERVAL);
     }
 
     fn is_settled(&self) -> bool {
@@ -291,7 +266,9 @@ impl GroupLeader for Controller {
     }
 
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
-        if context.now >= self.get_next_round() {
+        if self.pending_plan.is_some() {
+            self.poll_plan(context);
+        } else if context.now >= self.get_next_round() {
             self.run_round(context);
         }
         self.answer_deletions(context);
@@ -301,7 +278,8 @@ impl GroupLeader for Controller {
     fn get_next_tick(&self) -> MonotonicTime {
         let expiry_times = self.watches.front().map(|watch| watch.0).into_iter();
         let expiry_times = expiry_times.chain(self.deletions.first().map(|deletion| deletion.expires_at));
-        expiry_times.fold(self.get_next_round(), MonotonicTime::min)
+        let next_step = self.pending_plan.as_ref().map_or_else(|| self.get_next_round(), |plan| plan.next_poll_at);
+        expiry_times.fold(next_step, MonotonicTime::min)
     }
 
     fn take_queued_request_ids(&mut self) -> Vec<RequestId> {

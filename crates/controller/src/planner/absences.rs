@@ -1,4 +1,4 @@
-//! Tracks which down nodes are expected to return, and which moves replace a member only because it was down.
+//! Tracks which down nodes are expected to return, and which moves replace a member only because it was down or draining.
 //!
 //! None of this is replicated. A new controller derives it again from the map, and restarts the timeouts.
 
@@ -25,7 +25,7 @@ pub struct Absences {
     missing_shards: FxHashMap<NodeId, MonotonicTime>,
     /// Those of them that can still be starting, since the shards of a process report one after the other.
     starting_shards: FxHashSet<NodeId>,
-    /// The voters that have been down while their group's target lacked them.
+    /// The voters that have been down or draining while their group's target lacked them.
     replaced_members: FxHashSet<(GroupId, NodeId)>,
 }
 
@@ -94,12 +94,13 @@ impl Absences {
         self.starting_shards.contains(&node_id)
     }
 
-    /// Records the moves that replace a down member, and forgets those that have ended. It runs after each plan.
+    /// Records the moves that replace a down or draining member, and forgets those that have ended. It runs after each plan.
     pub fn update_moves(&mut self, map: &ClusterMap) {
         let previous_members = std::mem::take(&mut self.replaced_members);
         for group in map.groups.values() {
             for &node_id in group.members.iter().filter(|node_id| !group.target_members.contains(node_id)) {
-                if is_down(map, node_id) || previous_members.contains(&(group.id, node_id)) {
+                let is_draining = map.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Draining);
+                if is_down(map, node_id) || is_draining || previous_members.contains(&(group.id, node_id)) {
                     self.replaced_members.insert((group.id, node_id));
                 }
             }
@@ -110,7 +111,7 @@ impl Absences {
         self.expected_nodes.contains(&node_id)
     }
 
-    pub(super) fn was_replaced_while_down(&self, group_id: GroupId, node_id: NodeId) -> bool {
+    pub(super) fn was_replaced_while_unavailable(&self, group_id: GroupId, node_id: NodeId) -> bool {
         self.replaced_members.contains(&(group_id, node_id))
     }
 }

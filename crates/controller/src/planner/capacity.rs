@@ -25,7 +25,7 @@ const IDLE_UTILIZATION_RATIO: f64 = 0.7;
 const MIN_BUSY_UTILIZATION: f64 = 0.25;
 
 /// The totals of one node's turns in the current period.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct UsageTotals {
     busy_seconds: f64,
     work: f64,
@@ -37,7 +37,7 @@ impl UsageTotals {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct CapacityWeights {
     weights: FxHashMap<NodeId, f64>,
     totals: FxHashMap<NodeId, UsageTotals>,

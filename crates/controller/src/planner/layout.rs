@@ -287,11 +287,15 @@ impl<'a> Layout<'a> {
         members.iter().filter(|&&member| member != node && get_domain(member) == get_domain(node)).count()
     }
 
-    /// Returns whether `node` shares a domain with another of `members`, while a domain without a member is up.
+    /// Returns whether `node` shares a domain with another of `members`, while a domain without a member is up, or
+    /// while three of them are in one of three or more zones.
     pub fn has_avoidable_conflict(&self, node: NodeIndex, members: &[NodeIndex]) -> bool {
         DomainLevel::ALL.into_iter().any(|level| {
             let conflict_count = self.count_conflicts(level, node, members);
-            conflict_count > 0 && self.domain_counts[level as usize] > members.len() - conflict_count
+            let is_first = |index: &usize| self.count_conflicts(level, members[*index], &members[..*index]) == 0;
+            let count_used_domains = || (0..members.len()).filter(is_first).count();
+            let domain_count = self.domain_counts[level as usize];
+            (conflict_count > 0 && domain_count > count_used_domains()) || (conflict_count > 1 && domain_count > 2)
         })
     }
 

@@ -14,7 +14,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The estimate is the median of this many samples, so the moves that spread a hot range do not raise it.
 const SAMPLE_COUNT: usize = 11;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct NodeHistory {
     reported_at: Option<MonotonicTime>,
     load: f64,
@@ -22,7 +22,7 @@ struct NodeHistory {
     change: f64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct NoiseMeter {
     nodes: FxHashMap<NodeId, NodeHistory>,
     next_sample_at: MonotonicTime,

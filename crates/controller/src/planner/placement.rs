@@ -11,7 +11,7 @@ use super::leaders::{LeaderCandidates, Leaderships, balance_leaders};
 use super::shards::assign_shard_indexes;
 use super::successors::{Succession, spread_successors};
 use super::{Absences, Observations};
-use crate::failure_domains::get_planned_replica_count;
+use crate::failure_domains::{DomainLevel, REPLICA_COUNT, get_controller_replica_count, get_planned_replica_count};
 use crate::topology::has_same_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId, NodeState};
 use std::{cmp::Reverse, collections::BinaryHeap};
@@ -32,6 +32,7 @@ struct GroupPlan<'a> {
     record: &'a GroupRecord,
     target: Vec<NodeIndex>,
     leader: NodeIndex,
+    replica_count: usize,
     /// The shard index of its new members.
     shard_index: usize,
     size_bytes: u64,
@@ -70,8 +71,14 @@ impl GroupPlan<'_> {
         }
         let old_member = old_node.map(|node| layout.nodes[node].id);
         let constraints = layout.failure_domains.list_constraints(&layout.get_ids(&self.target), old_member);
-        let is_allowed =
-            |cost: &Cost| constraints.iter().all(|constraint| cost.conflicts[constraint.level as usize] == 0);
+        let max_zone_member_count = match self.replica_count {
+            0..=REPLICA_COUNT => usize::MAX,
+            _ => layout.failure_domains.get_max_zone_member_count(),
+        };
+        let is_allowed = |cost: &Cost| {
+            constraints.iter().all(|constraint| cost.conflicts[constraint.level as usize] == 0)
+                && cost.conflicts[DomainLevel::Zone as usize] < max_zone_member_count
+        };
         let old_position = self.target.iter().position(|&member| Some(member) == old_node);
         old_node.into_iter().for_each(|node| self.remove_member(layout, node));
         let old_cost = old_node.map(|node| layout.compute_cost(node, &self.target));
@@ -142,11 +149,13 @@ impl GroupPlan<'_> {
         !slot.is_starting && ((slot.is_lost && !is_expected) || (slot.is_down && has_second_impaired_member))
     }
 
-    /// Puts each voter that was replaced while it was down back in the target, instead of an unfinished copy. The voter
+    /// Puts each voter that was replaced while it was down or draining back in the target, instead of an unfinished copy. The voter
     /// must be healthy again, so a node that keeps crashing, or whose old disk has not caught up, cancels nothing.
     fn cancel_repairs(&mut self, layout: &mut Layout<'_>, absences: &Absences) {
         let record = self.record;
-        for &node_id in record.members.iter().filter(|&&node_id| absences.was_replaced_while_down(record.id, node_id)) {
+        for &node_id in
+            record.members.iter().filter(|&&node_id| absences.was_replaced_while_unavailable(record.id, node_id))
+        {
             let Some(node) = layout.find_index(node_id) else { continue };
             if !layout.nodes[node].is_up || !self.is_healthy_voter(node_id) || self.target.contains(&node) {
                 continue;
@@ -164,7 +173,22 @@ impl GroupPlan<'_> {
         }
     }
 
-    fn repair_members(&mut self, layout: &mut Layout<'_>, replica_count: usize) {
+    /// Removes the members that the controller of a cluster that has shrunk no longer needs.
+    fn remove_surplus_members(&mut self, layout: &mut Layout<'_>) {
+        while self.record.id == GroupId::CONTROLLER && self.target.len() > self.replica_count.max(REPLICA_COUNT) {
+            let get_rank = |&node: &NodeIndex| {
+                let others = Vec::from_iter(self.target.iter().copied().filter(|&member| member != node));
+                let slot = &layout.nodes[node];
+                (slot.is_leaving, layout.compute_cost(node, &others).conflicts, !slot.is_up, node != self.leader)
+            };
+            let node = self.target.iter().copied().max_by_key(get_rank).expect("the target has several members");
+            self.remove_member(layout, node);
+        }
+    }
+
+    fn repair_members(&mut self, layout: &mut Layout<'_>) {
+        let replica_count = self.replica_count;
+        self.remove_surplus_members(layout);
         // A replacement within a short or colocated target would make the leader drop a voter that spreads the group.
         while self.target.len() < replica_count && self.replace_member(layout, None, |_, _| true) {}
         for node in self.target.clone() {
@@ -191,7 +215,7 @@ impl GroupPlan<'_> {
             }
             if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {
                 self.remove_member(layout, node);
-            } else if slot.is_leaving || self.is_repair_due(layout, node, replica_count) {
+            } else if slot.is_leaving || self.is_repair_due(layout, node, replica_count.min(REPLICA_COUNT)) {
                 self.replace_member(layout, Some(node), |_, _| true);
             } else if self.is_out_of_space(layout, node) {
                 if self.replace_member(layout, Some(node), has_room) {
@@ -299,6 +323,8 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
                 .extend(target.first().filter(|_| record.id != GroupId::CONTROLLER).map(|&node| (node, 0.0)));
             continue;
         };
+        let replica_count =
+            if record.id == GroupId::CONTROLLER { get_controller_replica_count(map) } else { replica_count };
         let is_settled = observation.is_healthy
             && target.len() >= replica_count
             && has_same_nodes(&record.members, &record.target_members)
@@ -312,6 +338,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
             record,
             target,
             leader,
+            replica_count,
             shard_index: 0,
             size_bytes,
             load: observation.load.get_load(),
@@ -323,7 +350,7 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
     choose_shard_indexes(&mut plans, map, &layout);
 
     plans.iter_mut().for_each(|plan| plan.cancel_repairs(&mut layout, &observations.absences));
-    plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout, replica_count));
+    plans.iter_mut().for_each(|plan| plan.repair_members(&mut layout));
     let data_plans = plans.iter().filter(|plan| plan.record.id != GroupId::CONTROLLER);
     let leaders = data_plans.map(|plan| (plan.target[0], plan.load)).chain(unreported_leaders);
     let write_limit = f64::from(map.settings.split_limits.write_rate);

@@ -5,7 +5,7 @@
 
 use super::Observations;
 use crate::DiskSpace;
-use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeState};
+use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord, NodeState};
 use rustc_hash::FxHashMap;
 
 /// The part of a process's usable space, which is its own files and the free space, that copies leave free.
@@ -47,13 +47,16 @@ impl Volumes {
         get_size_bytes: impl Fn(GroupId) -> u64,
     ) -> Self {
         let mut by_process = FxHashMap::<_, VolumeUsage>::default();
+        // The last report of a down node still has the files of the replicas that have been rebuilt elsewhere.
+        let get_used_bytes =
+            |node: &NodeRecord| if node.state == NodeState::Down { 0 } else { get_disk(node.id).used_bytes };
         let mut used_bytes = 0;
         for node in map.nodes.values().filter(|node| node.state != NodeState::Removed && !node.is_gateway_only) {
             let (usage, disk) = (by_process.entry(node.process_id).or_default(), get_disk(node.id));
             usage.usable_bytes += disk.get_usable_bytes();
             usage.free_bytes += disk.free_bytes;
             usage.shard_count += 1;
-            used_bytes += disk.used_bytes;
+            used_bytes += get_used_bytes(node);
         }
         let mut measured_item_bytes = 0;
         for group in map.groups.values() {
@@ -62,7 +65,7 @@ impl Volumes {
                 let usage = by_process.entry(node.process_id).or_default();
                 if group.members.contains(&node.id) {
                     usage.resident_bytes += size_bytes;
-                    measured_item_bytes += if get_disk(node.id).used_bytes > 0 { size_bytes } else { 0 };
+                    measured_item_bytes += if get_used_bytes(node) > 0 { size_bytes } else { 0 };
                 } else {
                     usage.arriving_bytes += size_bytes;
                 }

@@ -424,7 +424,10 @@ impl Cluster {
             outputs: &mut self.controller_outputs,
         };
         let started_at = Instant::now();
-        action(&mut self.controller.get_or_insert_with(|| (term, Controller::load(&mut context))).1, &mut context);
+        action(
+            &mut self.controller.get_or_insert_with(|| (term, Controller::load(&mut context, Default::default()))).1,
+            &mut context,
+        );
         self.controller_time += started_at.elapsed();
         let commit_index = self.store.commit_index;
         let ready_outputs = self.controller_outputs.extract_if(.., |(barrier, _)| barrier.index <= commit_index);

@@ -16,7 +16,10 @@ fn test_nodes_wait_until_init_at_any_node() {
         assert_eq!((status.nodes.len(), status.under_replicated_group_count), (node_count, 0));
         let leader_count = if node_count > 16 { 1 } else { 2 };
         assert!(status.nodes.iter().all(|node| node.up && node.leader_count == leader_count), "{:?}", status.nodes);
-        assert!(status.groups.iter().all(|group| group.members.len() == node_count.min(3)));
+        for group in &status.groups {
+            let expected_count = if group.id == GroupId::CONTROLLER && node_count >= 9 { 5 } else { node_count.min(3) };
+            assert_eq!(group.members.len(), expected_count, "node_count={node_count}, group={group:?}");
+        }
     }
 }
 

@@ -7,6 +7,7 @@ mod model;
 mod repairs;
 mod shards;
 mod slow_nodes;
+mod viral_ranges;
 
 use coppicedb_controller::DiskSpace;
 use coppicedb_controller::planner::{PlacementMove, plan_placement};
@@ -32,8 +33,13 @@ fn assert_spread(model: &Model, expected_zone_count: usize, case: &str) {
     for group in model.map.groups.values() {
         let nodes = group.members.iter().map(|node_id| &model.map.nodes[node_id]);
         assert!(nodes.clone().all(|node| node.state == NodeState::Up), "{case}: {group:?}");
-        assert_eq!(nodes.clone().map(|node| &node.machine).collect::<BTreeSet<_>>().len(), 3, "{case}: {group:?}");
-        assert_eq!(nodes.map(|node| &node.zone).collect::<BTreeSet<_>>().len(), expected_zone_count, "{case}");
+        let machine_count = nodes.clone().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+        let zone_count = nodes.map(|node| &node.zone).collect::<BTreeSet<_>>().len();
+        if group.id == GroupId::CONTROLLER && group.members.len() == 5 {
+            assert!(machine_count == 5 && zone_count >= expected_zone_count, "{case}: {group:?}");
+        } else {
+            assert_eq!((machine_count, zone_count), (3, expected_zone_count), "{case}: {group:?}");
+        }
     }
 }
 
@@ -80,11 +86,45 @@ fn test_controller_grows_onto_nodes_that_share_no_data_group() {
         controller.target_members = controller.members.clone();
         model.converge_placement();
         let controller_nodes = &model.map.groups[&GroupId::CONTROLLER].members;
-        assert_eq!(controller_nodes.len(), 3, "{case}");
+        assert_eq!(controller_nodes.len(), 5, "{case}");
         for group in model.list_data_groups() {
             let shared_count = group.members.iter().filter(|node_id| controller_nodes.contains(node_id)).count();
             assert!(shared_count <= 1, "{case}: controller_nodes={controller_nodes:?}, group={group:?}");
         }
+    });
+}
+
+/// Returns the number of the controller's members in each of their zones, in ascending order.
+fn count_controller_zones(model: &mut Model) -> Vec<usize> {
+    model.converge_placement();
+    let members = model.map.groups[&GroupId::CONTROLLER].members.iter();
+    let mut zones = Vec::from_iter(members.map(|node_id| &model.map.nodes[node_id].zone));
+    zones.sort();
+    let mut counts = Vec::from_iter(zones.chunk_by(PartialEq::eq).map(<[_]>::len));
+    counts.sort_unstable();
+    counts
+}
+
+#[test]
+fn test_controller_has_five_replicas_from_nine_machines_and_no_zone_has_a_majority() {
+    check_models(&[8], 3, |model, case| {
+        assert_eq!(count_controller_zones(model), [1, 1, 1], "{case}");
+        model.add_nodes(1, 3);
+        assert_eq!(count_controller_zones(model), [1, 2, 2], "{case}");
+
+        // Only a third member in the one intact zone could replace these.
+        let mut down_ids = Vec::new();
+        for zone in ["zone0", "zone1"] {
+            down_ids.extend(model.map.nodes.values().filter(|node| node.zone == zone).map(|node| node.id).skip(1));
+        }
+        down_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
+        assert_eq!(count_controller_zones(model), [1, 2, 2], "{case}");
+        down_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Up, false));
+
+        let member = model.map.groups[&GroupId::CONTROLLER].members[0];
+        model.set_state(member, NodeState::Draining, false);
+        assert_eq!(count_controller_zones(model), [1, 1, 1], "{case}");
+        assert_spread(model, 3, case);
     });
 }
 
@@ -174,9 +214,12 @@ fn test_returning_node_gets_its_own_groups_back_and_no_leaf_moves() {
 fn test_lost_zone_is_replaced_once_it_is_removed_and_a_new_zone_is_used() {
     check_models(&[6, 99, 999], 3, |model, case| {
         let zone_nodes: Vec<_> = model.map.nodes.values().filter(|node| node.zone == "zone1").map(|n| n.id).collect();
+        // The controller replaces one of two replicas in the zone, since it keeps the zone with the other.
+        let controller_members = &model.map.groups[&GroupId::CONTROLLER].members;
+        let expected_copy_count = controller_members.iter().filter(|id| zone_nodes.contains(id)).count() - 1;
         zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, true));
         model.converge_placement();
-        assert_eq!(model.copied_replica_count, 0, "{case}");
+        assert_eq!(model.copied_replica_count, expected_copy_count, "{case}");
         zone_nodes.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Removed, true));
         model.converge_placement();
         assert_spread(model, 2, case);
@@ -185,6 +228,8 @@ fn test_lost_zone_is_replaced_once_it_is_removed_and_a_new_zone_is_used() {
         model.converge_placement();
         assert_spread(model, 3, case);
         assert_balance(model, &format!("zone added, {case}"));
+        let expected_counts = if model.map.nodes.len() < 9 { [1, 1, 1] } else { [1, 2, 2] };
+        assert_eq!(count_controller_zones(model), expected_counts, "{case}");
     });
 }
 

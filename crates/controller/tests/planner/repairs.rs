@@ -46,6 +46,22 @@ fn test_arriving_replicas_leave_15_percent_of_a_large_volume_free() {
 }
 
 #[test]
+fn test_last_report_of_a_down_node_does_not_raise_the_amplification() {
+    let (mut model, zone_ids) = create_model(6);
+    let count_replicas =
+        |model: &Model, node_id| model.list_data_groups().filter(|g| g.members.contains(&node_id)).count();
+    for node_id in Vec::from_iter(model.map.nodes.keys().copied()) {
+        let used_gib = if node_id == zone_ids[1] { 100 } else { count_replicas(&model, node_id) as u64 };
+        set_disk(&mut model, node_id, 100, 100 - used_gib);
+    }
+    // One more replica fits with a factor of 1.1, and none with a factor of 2.
+    let resident_gib = count_replicas(&model, zone_ids[0]) as u64;
+    set_disk(&mut model, zone_ids[0], resident_gib + 6, 6);
+    model.set_state(zone_ids[1], NodeState::Down, true);
+    assert!(!start_copies(&mut model).is_empty());
+}
+
+#[test]
 fn test_compacted_replicas_count_with_the_space_that_they_take_under_writes() {
     let (mut model, zone_ids) = create_model(6);
     let resident_gib = model.list_data_groups().filter(|group| group.members.contains(&zone_ids[0])).count() as u64;
@@ -161,6 +177,15 @@ fn test_only_a_lasting_zone_outage_delays_the_repair_of_its_last_node() {
         model.set_state(zone_ids[1], NodeState::Up, false);
         assert_eq!(start_copies(&mut model).is_empty(), is_lasting, "is_lasting={is_lasting}");
     }
+}
+
+#[test]
+fn test_canceled_drain_cancels_its_unfinished_copies() {
+    let (mut model, zone_ids) = create_model(6);
+    model.set_state(zone_ids[1], NodeState::Draining, false);
+    assert_ne!(start_copies(&mut model), []);
+    model.set_state(zone_ids[1], NodeState::Up, false);
+    assert_eq!(start_copies(&mut model), []);
 }
 
 #[test]

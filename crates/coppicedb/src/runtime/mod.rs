@@ -301,6 +301,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     if !wall_clock::is_clock_trusted(options) {
         config.read_clock_error = wall_clock::read_clock_error;
+        config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     }
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;

@@ -93,7 +93,8 @@ impl GroupContext<'_> {
             return Some(GroupError::DiskFull);
         }
         let is_in_batch = matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch);
-        let is_shed = is_in_batch && self.peers.budget.budget.should_shed_writes(self.now.into());
+        let get_members = || self.map.groups.get(&group_id).map_or(&[][..], |group| &group.members);
+        let is_shed = is_in_batch && self.peers.budget.should_shed_batch_writes(get_members(), self.now);
         let limit = if is_shed || self.host.get_storage().get_health().is_backlogged {
             Limit::StorageBacklog
         } else if self.host.is_backlogged(group_id) {

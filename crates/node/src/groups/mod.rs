@@ -5,13 +5,14 @@
 
 mod barriers;
 mod context;
+mod deferred_requests;
 mod executor;
 mod returned_items;
 
 pub(crate) use context::{GroupContext, Requester};
 pub(crate) use executor::LeadershipId;
 
-use coppicedb_controller::Controller;
+use coppicedb_controller::{Controller, PlannerConfig};
 use coppicedb_partition::{
     ExpiryPermit, LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader, RecordIndexSize,
 };
@@ -20,6 +21,7 @@ use coppicedb_protocol::{
     LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload, PartitionCounters, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
+use deferred_requests::DeferredRequests;
 use executor::{LeaderExecutor, OpenRequest, PendingOutputs};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -58,11 +60,13 @@ struct Leadership {
 
 pub(crate) struct LedGroups {
     config: PartitionConfig,
+    planner: PlannerConfig,
     leaderships: FxHashMap<GroupId, Leadership>,
     /// The leaderships that cannot serve yet, with their terms. Each turn takes one step of each.
     loaders: BTreeMap<GroupId, (Term, Box<PartitionLoader>)>,
     /// Requests that wait for a group, with the end of their wait.
     queued_requests: BTreeMap<GroupId, (MonotonicTime, Vec<IncomingRequest>)>,
+    deferred_requests: DeferredRequests,
     /// No later than the next tick of any leadership.
     next_tick: MonotonicTime,
     /// The memory of the indexes of retry records and tokens, over all leaderships.
@@ -71,9 +75,11 @@ pub(crate) struct LedGroups {
 }
 
 impl LedGroups {
-    pub fn new(config: PartitionConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
+    pub fn new(config: PartitionConfig, planner: PlannerConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
         Self {
+            deferred_requests: DeferredRequests::new(config.turn_limit),
             config,
+            planner,
             leaderships: FxHashMap::default(),
             loaders: BTreeMap::new(),
             queued_requests: BTreeMap::new(),
@@ -138,13 +144,20 @@ impl LedGroups {
     }
 
     pub fn get_next_deadline(&self) -> MonotonicTime {
-        if !self.loaders.is_empty() {
+        if !self.loaders.is_empty() || !self.deferred_requests.is_empty() {
             return MonotonicTime::default();
         }
         self.queued_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
     }
 
     pub fn handle_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
+        match self.deferred_requests.admit_request(context.map, group_id, incoming, context.now) {
+            Some(incoming) => self.dispatch_request(context, group_id, incoming),
+            None => self.executor.counters.deferred_request_count += 1,
+        }
+    }
+
+    fn dispatch_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
         self.handle_events(context);
         if let Some((_, requests)) = self.queued_requests.get_mut(&group_id) {
             requests.push(incoming);
@@ -194,6 +207,10 @@ impl LedGroups {
     }
 
     pub fn handle_tick(&mut self, context: &mut GroupContext<'_>) {
+        context.peers.queueing_delay.set_request_delay(self.deferred_requests.measure_delay(context.now));
+        while let Some((group_id, incoming)) = self.deferred_requests.pop_request() {
+            self.dispatch_request(context, group_id, incoming);
+        }
         for (group_id, (term, loader)) in std::mem::take(&mut self.loaders) {
             self.advance_loader(context, LeadershipId { group_id, term }, loader);
         }
@@ -224,6 +241,7 @@ impl LedGroups {
     /// Is called at the end of each turn.
     pub fn delegate_replies(&mut self, context: &mut GroupContext<'_>) {
         self.executor.returned_items.finish_turn();
+        self.deferred_requests.finish_turn();
         for leadership in self.leaderships.values_mut() {
             leadership.pending.delegate_replies(context, &mut self.executor.counters);
         }
@@ -300,7 +318,8 @@ impl LedGroups {
             return self.advance_loader(context, id, PartitionLoader::new(group_id, self.config.clone()));
         }
         let mut pending = PendingOutputs::new(id);
-        if let Some(controller) = self.executor.run_state_machine(context, &mut pending, Controller::load) {
+        let load_controller = |context: &mut LeaderContext<'_>| Controller::load(context, self.planner);
+        if let Some(controller) = self.executor.run_state_machine(context, &mut pending, load_controller) {
             self.insert_leadership(context, LeaderStateMachine::Controller(Box::new(controller)), pending);
         }
     }

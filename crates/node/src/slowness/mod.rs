@@ -4,7 +4,9 @@
 //! compares its peers, and tells each its verdict. A node is degraded once half of its peers find it slow, and until
 //! they have not for its recovery delay. See `journal/decisions/401-slow-nodes.md`.
 //!
-//! Invariant: only the choice of leaders, followers and relays depends on these measurements.
+//! A report also tells whether its sender's store is behind, so that its leaders shed their batch writes.
+//!
+//! Invariant: only that, and the choice of leaders, followers and relays, depend on these measurements.
 
 mod history;
 mod meter;
@@ -35,6 +37,10 @@ const DISPLACEMENT_WINDOWS: u32 = 3;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
+/// A store that stays behind for longer is no longer reported. Shedding has not helped it, and would stop every load.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
+/// A reported backlog counts for this many report intervals, in case its node has fallen silent.
+const BACKLOG_INTERVAL_COUNT: u32 = 4;
 
 /// The state of its sender, and the sender's verdict on its receiver.
 #[derive(Debug, Serialize, Deserialize)]
@@ -45,6 +51,7 @@ pub(crate) struct SlownessReport {
     measurements: Measurements,
     is_degraded: bool,
     verdict: Option<Degradation>,
+    is_storage_behind: bool,
 }
 
 #[derive(Default)]
@@ -60,6 +67,7 @@ struct Peer {
     is_degraded: bool,
     received_verdict: Option<Degradation>,
     sent_verdict: Option<Degradation>,
+    storage_behind_until: MonotonicTime,
 }
 
 pub(crate) struct SlownessMonitor {
@@ -74,6 +82,7 @@ pub(crate) struct SlownessMonitor {
     /// The windows since enough peers last found this node slow.
     healthy_windows: u32,
     recovery_windows: u32,
+    storage_behind_since: Option<MonotonicTime>,
 }
 
 impl SlownessMonitor {
@@ -89,6 +98,7 @@ impl SlownessMonitor {
             degradation_count: 0,
             healthy_windows: u32::MAX,
             recovery_windows: MIN_RECOVERY_WINDOWS,
+            storage_behind_since: None,
         }
     }
 
@@ -111,6 +121,16 @@ impl SlownessMonitor {
         peer_ids.chain(self.degradation.map(|_| local_id)).collect()
     }
 
+    /// Sets whether the next reports say that the local store is near its backlog limit.
+    pub fn set_storage_behind(&mut self, is_behind: bool, now: MonotonicTime) {
+        self.storage_behind_since = is_behind.then(|| self.storage_behind_since.unwrap_or(now));
+    }
+
+    /// Returns the peers whose latest reports say so of their stores.
+    pub fn list_backlogged_peers(&self, now: MonotonicTime) -> Vec<NodeId> {
+        self.peers.iter().filter(|(_, peer)| now < peer.storage_behind_until).map(|(&node_id, _)| node_id).collect()
+    }
+
     /// Returns the report that accompanies a Raft message to `node_id`, if one is due.
     pub fn take_report(&mut self, now: MonotonicTime, node_id: NodeId) -> Option<SlownessReport> {
         let peer = self.peers.entry(node_id).or_default();
@@ -124,6 +144,7 @@ impl SlownessMonitor {
             measurements: self.measurements,
             is_degraded: self.degradation.is_some(),
             verdict: peer.sent_verdict,
+            is_storage_behind: self.storage_behind_since.is_some_and(|time| now - time < MAX_BACKLOG_DURATION),
         })
     }
 
@@ -137,6 +158,8 @@ impl SlownessMonitor {
         peer.remaining_windows = MAX_SILENT_WINDOWS;
         peer.sample.measurements = report.measurements;
         peer.received_verdict = report.verdict;
+        peer.storage_behind_until =
+            if report.is_storage_behind { now + self.report_interval * BACKLOG_INTERVAL_COUNT } else { now };
         std::mem::replace(&mut peer.is_degraded, report.is_degraded) != report.is_degraded
     }
 

@@ -112,3 +112,44 @@ fn test_pages_of_a_scan_keep_their_size_beside_the_foreground() {
         assert_eq!((page.items.len(), page.is_limit_reached), (20, false));
     }
 }
+
+#[test]
+fn test_leader_answers_a_scan_in_short_replies_beside_the_foreground() {
+    let (mut cluster, table, [leader, gateway, _]) = create_cluster();
+    for (read_count, expected_range) in [(0, 900_000..1_100_000), (20, 100_000..200_000)] {
+        for _ in 0..read_count {
+            table.read_items(&mut cluster, leader, ITEM_COUNT..ITEM_COUNT + 1);
+            cluster.advance_time(Duration::from_millis(5));
+        }
+        cluster.max_turn_bytes = 0;
+        let scan = ScanRequest { max_size_bytes: 1 << 20, ..create_page_request(table.0.id.get_range()) };
+        cluster.execute_request(gateway, ClientRequest::Scan(scan, 1)).unwrap();
+        assert!(expected_range.contains(&cluster.max_turn_bytes), "max_turn_bytes={}", cluster.max_turn_bytes);
+    }
+}
+
+#[test]
+fn test_backlog_of_a_follower_sheds_only_batch_writes_and_only_for_five_seconds() {
+    let (mut cluster, table, [leader, follower, _]) = create_cluster();
+    // Returns whether a batch write and a single write succeed after `duration_ms` of foreground reads.
+    let try_writes = |cluster: &mut Cluster, duration_ms: u32| {
+        for _ in 0..duration_ms / 20 {
+            table.read_items(cluster, leader, ITEM_COUNT..ITEM_COUNT + 1);
+            cluster.advance_time(Duration::from_millis(20));
+        }
+        [true, false].map(|is_in_batch| {
+            let request = create_large_write(cluster, &table, 0, is_in_batch);
+            cluster.execute_request(leader, request).is_ok()
+        })
+    };
+    for (is_backlogged, duration_ms, expected_results) in [
+        (true, 1_000, [false, true]),
+        (false, 1_000, [true, true]),
+        (true, 1_000, [false, true]),
+        (true, 5_000, [true, true]),
+    ] {
+        cluster.disks[follower].set_backlogged(is_backlogged);
+        let results = try_writes(&mut cluster, duration_ms);
+        assert_eq!(results, expected_results, "is_backlogged={is_backlogged}, duration_ms={duration_ms}");
+    }
+}

@@ -47,7 +47,8 @@ fn test_requests_splits_and_failover_continue_without_controller() {
     let mut cluster =
         Cluster::bootstrap_cluster(NODE_COUNT, 30, |_, config| config.settings.split_limits.write_rate = 50);
     let table = Table::create_table(&mut cluster);
-    let controller_indices = list_member_indices(&cluster, GroupId::CONTROLLER);
+    // A majority of five. Every data group has a replica on one of all five nodes.
+    let controller_indices = list_member_indices(&cluster, GroupId::CONTROLLER)[..3].to_vec();
     let map = cluster.get_node(0).get_map().clone();
     let is_disjoint =
         |id: &GroupId| list_member_indices(&cluster, *id).iter().all(|index| !controller_indices.contains(index));

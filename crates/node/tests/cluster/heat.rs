@@ -72,3 +72,20 @@ fn test_queued_transactions_commit_without_giving_way_or_recovery() {
         metrics.iter().map(|node| (node.partition.wound_timeout_count, node.router.recovery_count)).collect();
     assert_eq!(counts, [(0, 0); 3]);
 }
+
+#[test]
+fn test_large_cluster_divides_a_wave_of_requests_over_turns() {
+    const REQUEST_COUNT: u32 = 40;
+    for (min_node_count, expected_deferred_count) in [(4, 0), (3, 36)] {
+        let mut cluster = Cluster::bootstrap_cluster(3, 940, |_, config| {
+            config.partition.turn_limit = coppicedb_partition::TurnLimit { min_node_count, max_request_count: 4 };
+        });
+        let table = Table::create_table(&mut cluster);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        let gateway = (leader + 1) % 3;
+        table.put_items(&mut cluster, gateway, 0..1, 0);
+        table.put_items(&mut cluster, gateway, 0..REQUEST_COUNT, 1);
+        assert_eq!(cluster.get_node(leader).get_metrics().partition.deferred_request_count, expected_deferred_count);
+        table.assert_values(&mut cluster, gateway, 0..REQUEST_COUNT, 1);
+    }
+}

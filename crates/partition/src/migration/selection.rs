@@ -20,6 +20,8 @@ const MAX_MIGRATING_BYTES: u64 = 128 << 20;
 const TOLERANCE: f64 = 0.3;
 /// The successive splits for one plan. The first can be a promotion, which leaves the load in one leaf.
 const MAX_SPLIT_COUNT: usize = 2;
+/// A plan with more destinations expects far more load than it has measured, so its parts may be small enough to be cold.
+const MAX_NARROW_PLAN_WIDTH: usize = 32;
 /// A leaf is similar to the first of a run if it has this fraction of its score.
 const SIMILAR_FRACTION: f64 = 0.5;
 /// A leaf stays this long after a migration, until its group's report shows it.
@@ -37,6 +39,10 @@ fn compute_load_per_byte(leaf: &Leaf) -> f64 {
 
 impl MigrationSource<'_> {
     pub(crate) fn move_load(&mut self, context: &mut LeaderContext<'_>, plan: &LoadPlan) -> Result<String, String> {
+        // No request is redirected before all migrations have ended, so further ones would delay the next round.
+        if self.migrations.suspension.is_active() {
+            return Err(format!("group_id={} is suspended until its migrations have ended", self.group_id));
+        }
         let is_slowed = !plan.is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
         let initial_load = measure_leaves(self.tree, self.migrations).get_remaining_load();
         let mut result = Err(format!("group_id={} has only load={initial_load:.0} left", self.group_id));
@@ -86,6 +92,7 @@ impl MigrationSource<'_> {
     /// parts. Otherwise cold leaves would move in their place, or the controller would repeat its request for ever.
     fn split_until_leaves_fit(&mut self, context: &mut LeaderContext<'_>, total_load: f64, destination_count: usize) {
         let max_load = (1.0 + TOLERANCE) * total_load / destination_count as f64;
+        let max_rate = if destination_count > MAX_NARROW_PLAN_WIDTH { max_load.ceil() as u32 } else { u32::MAX };
         for _ in 0..MAX_SPLIT_COUNT {
             let leaves = self.tree.leaves.iter().filter(|(_, leaf)| self.can_migrate(context, leaf));
             let mut leaves: Vec<_> =
@@ -95,7 +102,7 @@ impl MigrationSource<'_> {
             while movable_load < (1.0 - TOLERANCE / destination_count as f64) * total_load
                 && let Some((_, load, range)) = leaves.pop()
             {
-                if load <= max_load || self.tree.split_for_move(context, &range, self.config.traffic_window) {
+                if load <= max_load || self.tree.split_for_move(context, &range, max_rate, self.config.traffic_window) {
                     movable_load += load;
                 }
             }

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 /// Two for each destination of the controller's widest plan.
-const MAX_OUTGOING_COUNT: usize = 64;
+const MAX_OUTGOING_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// An unsealed migration is aborted when the destination has accepted no step, or no handoff has fit, for this long.
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);

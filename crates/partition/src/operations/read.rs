@@ -21,6 +21,9 @@ use std::time::Duration;
 const PAGE_CHUNK_BYTES: usize = 32 << 10;
 /// A scan that has items returns them after this time, and leaves the rest of its range to another request.
 const SCAN_TIMEOUT: Duration = Duration::from_millis(250);
+/// Beside foreground requests, the reply to a Scan has this fraction of a step. Other messages wait behind it in the
+/// turns of both nodes and in their connection.
+const SHORT_REPLY_DIVISOR: usize = 2;
 
 /// What the tries of a scan have read so far.
 pub(super) struct ScanProgress {
@@ -153,6 +156,10 @@ impl<'a> Reader<'a> {
         progress.has_waited_for_failure |= progress.lock_in_doubt_at.take().is_some_and(|time| context.now >= time);
         let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency, .. } = *progress;
         let mut is_limit_reached = false;
+        // The gateway asks for the remainder, so the client's page is the same.
+        let has_short_reply = !request.is_query() && context.budget.is_foreground_active(context.now.into());
+        let max_step_bytes =
+            self.group.config.chunk_size_bytes.div_ceil(if has_short_reply { SHORT_REPLY_DIVISOR } else { 1 });
         if !request.range.is_empty() {
             let mut readable = self.group.find_owned_range(context, request)?;
             let locked_key = self.group.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);
@@ -166,7 +173,7 @@ impl<'a> Reader<'a> {
                 let mut chunk = BytesMut::new();
                 work_limit_key = context.store.scan_step(ITEMS, &readable, request.direction, &mut |key, value| {
                     // The next step must start at an owned key. A redirect would discard the items so far.
-                    if step_bytes >= self.group.config.chunk_size_bytes {
+                    if step_bytes >= max_step_bytes {
                         paused_key = Some(Key::copy_from_slice(key));
                         return false;
                     }
@@ -204,7 +211,7 @@ impl<'a> Reader<'a> {
                 Direction::Backward => request.range.end = readable.start,
             }
             let block_reason = if paused_key.is_some() {
-                Some(BlockReason::StepLimit)
+                Some(BlockReason::StepLimit).filter(|_| !has_short_reply || items.is_empty())
             } else if work_limit_key.is_some() {
                 Some(BlockReason::WorkLimit)
             } else {

@@ -83,18 +83,20 @@ impl Tree {
         }
     }
 
-    /// Splits the leaf of `range` as if its rate limits were lower, so that a part of its load can migrate. Returns
-    /// false if it is within those too, or cannot split.
+    /// Splits the leaf of `range` as if its rate limits were lower, and its write limit at most `max_write_rate`, so that a
+    /// part of its load can migrate. Returns false if it is within those too, or cannot split.
     pub(crate) fn split_for_move(
         &mut self,
         context: &mut LeaderContext<'_>,
         range: &KeyRange,
+        max_write_rate: u32,
         window: Duration,
     ) -> bool {
         let (_, leaf) = self.leaves.get(&range.start).expect("the range is that of a leaf");
         let mut limits = context.map.get_split_limits(leaf.get_table_id());
-        limits.write_rate = limits.write_rate.div_ceil(MOVE_LIMIT_DIVISOR);
-        limits.read_rate = limits.read_rate.div_ceil(MOVE_LIMIT_DIVISOR);
+        let divisor = limits.write_rate.div_ceil(max_write_rate.max(1)).max(MOVE_LIMIT_DIVISOR);
+        limits.write_rate = limits.write_rate.div_ceil(divisor);
+        limits.read_rate = limits.read_rate.div_ceil(divisor);
         let Some(children) = heat::plan_heat_split(leaf, limits, window) else { return false };
         context.counters.move_split_count += 1;
         self.split_leaf(context, range, children);

@@ -210,6 +210,19 @@ fn test_overloaded_source_suspends_requests_for_migrating_leaves_for_a_limited_t
 }
 
 #[test]
+fn test_suspended_source_takes_no_further_plan() {
+    for (delay_ms, is_accepted) in [(0, true), (50, false)] {
+        let (mut cluster, command) = create_viral_cluster();
+        cluster.queueing_delay = Duration::from_millis(delay_ms);
+        cluster.send_command(ROOT, command);
+        cluster.advance_time(Duration::from_millis(1));
+        let command = create_load_plan(&mut cluster, &[300.0], true);
+        let response = cluster.execute_request(ROOT, GroupRequest::Command(command));
+        assert_eq!(matches!(response, Ok(GroupResponse::Command(Ok(_)))), is_accepted, "response={response:?}");
+    }
+}
+
+#[test]
 fn test_urgent_move_splits_leaf_that_is_too_large() {
     type KeyChoice = fn(u32) -> coppicedb_model::Key;
     let (hash_keys, sort_keys): (KeyChoice, KeyChoice) =

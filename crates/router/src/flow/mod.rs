@@ -13,7 +13,7 @@ mod window;
 pub(crate) use queue::PendingRequest;
 
 use crate::FlowConfig;
-use crate::addressing::{Resolver, is_client_request};
+use crate::addressing::Resolver;
 use crate::round_trips::MAX_ROUND_TRIP;
 use coppicedb_protocol::{
     ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, Limit, MonotonicTime, NodeState,
@@ -377,7 +377,7 @@ impl FlowControl {
 
     pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {
         let payload_bytes = if request.is_client_write() { get_encoded_bytes(request) as u64 } else { 0 };
-        let charge = Charge { payload_bytes, is_client_call: is_client_request(request), group_id: None };
+        let charge = Charge { payload_bytes, is_client_call: request.is_client_request(), group_id: None };
         self.gateway.add_charge(&charge);
         charge
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coppicedb_controller::{AdminRequest, AdminResponse, BlockCause, GroupHealth, RepairTimeouts};
+use coppicedb_controller::{AdminRequest, AdminResponse, BlockCause, ClusterStatus, GroupHealth, RepairTimeouts};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{AbsenceTimeouts, ClusterSettings, GroupId, NodeId};
 use coppicedb_replica::ReplicaConfig;
@@ -216,6 +216,14 @@ fn test_only_groups_with_a_second_impaired_member_replace_a_stopped_node_at_once
     });
 }
 
+/// Returns the file bytes of the running nodes over the item bytes of their replicas.
+fn measure_amplification(simulation: &Simulation, status: &ClusterStatus) -> f64 {
+    let world = simulation.get_world();
+    let used_bytes: u64 = world.iterate_shards().map(|(_, node)| node.get_metrics().storage.used_disk_bytes).sum();
+    let item_bytes: u64 = status.nodes.iter().filter(|node| node.up).map(|node| node.size_bytes).sum();
+    used_bytes as f64 / item_bytes as f64
+}
+
 #[test]
 fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
     run_test(0, 12, async |simulation| {
@@ -224,7 +232,7 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
         simulation.get_world().machines[0].disk.set_free_bytes(7 * TABLE_BYTES);
         [3, 6, 9].into_iter().for_each(|machine| simulation.get_world().stop_process(machine, Termination::PowerLoss));
         let mut blocked_moves = Vec::new();
-        let mut item_percent = 0;
+        let (mut item_bytes, mut min_blocked_bytes, mut max_item_bytes) = (0, 0, Vec::new());
         let end = simulation.get_time() + 180 * SECOND;
         while simulation.get_time() < end {
             simulation.sleep_for(SECOND).await;
@@ -236,14 +244,27 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
             let node_id = simulation.get_world().machines[0].node_id;
             let node = status.nodes.iter().find(|node| Some(node.id) == node_id).context("machine 0 is not listed")?;
             ensure!(100 * node.disk_free_bytes >= 15 * node.disk_capacity_bytes, "repairs have filled {node:?}");
-            item_percent = 100 * node.size_bytes / node.disk_capacity_bytes;
+            // Items may take 85% of the usable space over the amplification plus a tenth.
+            let amplification = (1.1 * measure_amplification(simulation, &status)).min(2.0);
+            item_bytes = node.size_bytes;
+            let blocked_groups = status.groups.iter().filter(|group| !group.members.contains(&node.id));
+            let data_groups = blocked_groups.filter(|group| group.id != GroupId::CONTROLLER);
+            min_blocked_bytes = data_groups.map(|group| group.size_bytes).min().unwrap_or_default();
+            let metrics =
+                simulation.get_world().machines[0].process.as_ref().map(|process| process.get_node().get_metrics());
+            let storage = metrics.context("machine 0 has stopped")?.storage;
+            let usable_bytes = (storage.used_disk_bytes + storage.free_disk_bytes).min(storage.total_disk_bytes);
+            max_item_bytes.push((0.85 * usable_bytes as f64 / amplification) as u64);
             blocked_moves = status.blocked_moves;
         }
         let group_ids = simulation.list_target_groups(0);
         ensure!(group_ids.len() > own_group_ids.len(), "machine 0 has only group_ids={group_ids:?}");
-        // Items may take 85% of the volume over an amplification of 1.1 to 2, and one table is under a tenth of it.
-        ensure!((33..=77).contains(&item_percent), "machine 0 has item_percent={item_percent}");
-        let expected_ids = Vec::from_iter((0..=12).map(GroupId).filter(|group_id| !group_ids.contains(group_id)));
+        // The replicas have fit at some time, and the smallest other one does not fit now.
+        let (last_bytes, highest_bytes) =
+            max_item_bytes.last().zip(max_item_bytes.iter().max()).context("no status")?;
+        let expected_bytes = last_bytes - min_blocked_bytes..=*highest_bytes;
+        ensure!(expected_bytes.contains(&item_bytes), "item_bytes={item_bytes}, expected_bytes={expected_bytes:?}");
+        let expected_ids = Vec::from_iter((1..=12).map(GroupId).filter(|group_id| !group_ids.contains(group_id)));
         let causes = Vec::from_iter(blocked_moves.iter().map(|blocked| (blocked.cause, &blocked.group_ids)));
         ensure!(causes == [(BlockCause::DiskSpace, &expected_ids)], "{blocked_moves:?}, expected_ids={expected_ids:?}");
         simulation.get_world().machines[0].disk.set_free_bytes(1 << 40);

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coppicedb_controller::{AdminRequest, AdminResponse};
+use coppicedb_controller::{AdminRequest, AdminResponse, PlannerConfig};
 use coppicedb_node::{BatchingConfig, REQUEST_TIMEOUT};
 use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{ClusterSettings, GroupId};
@@ -192,6 +192,7 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
         retry_percent: 0,
         settings,
         partition,
+        planner: PlannerConfig::default(),
         replica: ReplicaConfig::default(),
         router: RouterConfig::default(),
         batching: BatchingConfig::default(),

@@ -177,6 +177,7 @@ impl World {
             zone: format!("zone-{}", self.profile.topology.get_domain(DomainKind::Zone, index)),
             settings: self.profile.settings.clone(),
             partition: self.profile.partition.clone(),
+            planner: self.profile.planner,
             replica: self.profile.replica.clone(),
             router: self.profile.router.clone(),
             batching: self.profile.batching,

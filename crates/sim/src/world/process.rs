@@ -206,6 +206,7 @@ impl ShardThread {
             ("seal deferred", partition.deferred_seal_count),
             ("seal waited for intents", partition.oversized_handoff_count),
             ("write deferred to the next entry", partition.deferred_write_count),
+            ("request deferred to the next turn", partition.deferred_request_count),
             ("migrating leaves suspended", partition.suspension_count),
             ("move slowed", partition.slowed_move_count),
             ("split for a move", partition.move_split_count),

@@ -14,11 +14,21 @@ const SPLIT_REQUEST_FRACTION: f64 = 0.75;
 /// A very hot node keeps one share of its load and gives one to each of this many destinations. It can be offered many
 /// times the load that it serves and reports. See `journal/decisions/640-spreading-a-viral-range.md`.
 const MAX_DESTINATION_COUNT: usize = 32;
+/// In a cluster with many more cool nodes, a viral group is divided into up to this many parts, each of at least
+/// `WIDE_PART_FRACTION` of the write limit. See `journal/decisions/940-rounds-of-a-viral-range.md`.
+const WIDE_DESTINATION_COUNT: usize = 64;
+const WIDE_PART_FRACTION: f64 = 0.06;
+pub(super) const MIN_WIDE_NODE_COUNT: usize = 2 * WIDE_DESTINATION_COUNT;
 /// A load has more shares than this only while each is at least `PART_FRACTION` of the write limit and of the mean load.
 const MIN_SHARE_COUNT: f64 = 8.0;
 /// [`LoadPlan::suspension_load`] as a multiple of the mean led load. A cluster that is overloaded as a whole would lose
 /// more by a suspension than it gains by the move.
 const SUSPENSION_FACTOR: f64 = 5.0;
+/// Where plans can be wide, any other needs this many times that load. Its source can mostly serve what it is offered, and
+/// a suspension would be the only cause of refusals.
+const NARROW_SUSPENSION_FACTOR: f64 = 2.0;
+/// A viral node also leads more than this multiple of the write limit.
+const VIRAL_FACTOR: f64 = 3.0;
 /// The busiest groups of a node that are compared for one move. The first ones may each have one hot item.
 const SOURCE_COUNT: usize = 4;
 /// A node without a leaf above this fraction of the limit must copy many bytes for each unit of load. It must stay hot
@@ -115,13 +125,68 @@ impl Round<'_> {
         (load >= min_load).then_some(Move { load, gain: load * (2.0 * slope - load * curvature), needs_split })
     }
 
-    /// `cool_nodes` ends with the coolest.
-    pub fn offload_node(&mut self, node: usize, is_urgent: bool, cool_nodes: &mut Vec<usize>) {
+    fn get_suspension_load(&self) -> f64 {
+        SUSPENSION_FACTOR * self.mean_led_load.max(self.light_load)
+    }
+
+    /// Returns whether the node leads so much that it is probably saturated, and is offered far more than it reports.
+    pub fn is_viral(&self, node: usize) -> bool {
+        self.nodes[node].led_load > self.get_suspension_load().max(VIRAL_FACTOR * f64::from(self.limits.write_rate))
+    }
+
+    /// Returns the coolest group of `node`. That keeps its groups even, which a later leader change relies on.
+    fn choose_destination(&self, node: usize) -> Option<usize> {
+        let groups = self.nodes[node].led_groups.iter().copied().filter(|&group| self.groups[group].can_receive);
+        groups.min_by(|&left, &right| self.groups[left].load.total_cmp(&self.groups[right].load))
+    }
+
+    /// Divides the busiest group of a viral node into equal parts for the coolest nodes. Returns false, and plans nothing,
+    /// unless most of the node's load is in that group and in small leaves.
+    fn scatter_group(&mut self, node: usize, cool_nodes: &mut Vec<usize>) -> bool {
+        let Node { led_load, ref led_groups, .. } = self.nodes[node];
+        let is_divisible = |&group: &usize| {
+            let Group { load, summary, .. } = self.groups[group];
+            load > led_load / 2.0 && summary.max_leaf_load < load / 4.0
+        };
+        let Some(source) = led_groups.iter().copied().find(is_divisible) else { return false };
+        let Group { id, load: reported_load, .. } = self.groups[source];
+        let min_part_load =
+            (WIDE_PART_FRACTION * f64::from(self.limits.write_rate)).max(PART_FRACTION * self.mean_load);
+        let part_load = min_part_load.max(reported_load / WIDE_DESTINATION_COUNT as f64);
+        let mut moves = Vec::new();
+        while self.groups[source].load > 1.5 * part_load
+            && self.nodes[node].load > self.mean_load + part_load / 2.0
+            && let Some(candidate) = cool_nodes.pop()
+        {
+            if let Some(destination) = self.choose_destination(candidate) {
+                moves.push((self.groups[destination].id, part_load));
+                self.record_move(source, destination, part_load, MAX_SETTLING_TIME);
+                self.wide_destinations.push(self.nodes[candidate].id);
+            }
+        }
+        let plan = LoadPlan { moves, reported_load, is_urgent: true, suspension_load: self.get_suspension_load() };
+        self.commands.extend((!plan.moves.is_empty()).then_some((id, GroupCommand::MoveLoad(plan))));
+        true
+    }
+
+    /// `cool_nodes` ends with the coolest. The node takes about `max_destination_count` of them at most, so that enough
+    /// are left for the other parts of its range.
+    pub fn offload_node(
+        &mut self,
+        node: usize,
+        is_urgent: bool,
+        cool_nodes: &mut Vec<usize>,
+        max_destination_count: usize,
+    ) {
+        if self.is_viral(node) && max_destination_count >= MIN_WIDE_NODE_COUNT && self.scatter_group(node, cool_nodes) {
+            return;
+        }
         let load = self.nodes[node].load;
         let share_count = load / (PART_FRACTION * self.mean_load.max(self.limits.write_rate.into()));
-        let max_share_count = (cool_nodes.len().min(MAX_DESTINATION_COUNT) + 1) as f64;
+        let max_share_count = (cool_nodes.len().min(max_destination_count).min(MAX_DESTINATION_COUNT) + 1) as f64;
         let share = load / share_count.min(max_share_count).max(MIN_SHARE_COUNT);
-        let suspension_load = SUSPENSION_FACTOR * self.mean_led_load.max(self.light_load);
+        let factor = if self.nodes.len() >= MIN_WIDE_NODE_COUNT { NARROW_SUSPENSION_FACTOR } else { 1.0 };
+        let suspension_load = factor * self.get_suspension_load();
         let mut plans: BTreeMap<GroupId, LoadPlan> = BTreeMap::new();
         for _ in 0..MAX_DESTINATION_COUNT {
             let mut best_move: Option<(Move, usize, usize, usize)> = None;
@@ -129,11 +194,7 @@ impl Round<'_> {
             sources.sort_by(|&left, &right| self.groups[right].load.total_cmp(&self.groups[left].load));
             for &source in sources.iter().take(SOURCE_COUNT) {
                 for (position, &candidate) in cool_nodes.iter().enumerate().rev().take(CANDIDATE_COUNT) {
-                    // The coolest group of a node keeps its groups even, which a later leader change relies on.
-                    let groups = self.nodes[candidate].led_groups.iter().copied();
-                    let groups = groups.filter(|&group| self.groups[group].can_receive);
-                    let destination = groups.min_by(|&a, &b| self.groups[a].load.total_cmp(&self.groups[b].load));
-                    if let Some(destination) = destination
+                    if let Some(destination) = self.choose_destination(candidate)
                         && (is_urgent || !self.nodes[candidate].is_migrating)
                         && let Some(new_move) = self.evaluate_move(source, destination, share, is_urgent)
                         && new_move.gain > 0.0

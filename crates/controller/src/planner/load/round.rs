@@ -63,6 +63,8 @@ pub(super) struct Round<'a> {
     pub commands: Vec<(GroupId, GroupCommand)>,
     /// Each with the longest time for which it takes part in no further move.
     pub moved_nodes: Vec<(usize, Duration)>,
+    /// The nodes that get parts of a range that all gateways of a large cluster write to.
+    pub wide_destinations: Vec<NodeId>,
 }
 
 /// Returns the node that leads the group or is about to. Leaves must not move for an imbalance that a transfer ends.
@@ -145,6 +147,7 @@ impl<'a> Round<'a> {
             max_led_load: (1.0 + URGENT_FRACTION) * mean_led_load + light_load,
             commands: Vec::new(),
             moved_nodes: Vec::new(),
+            wide_destinations: Vec::new(),
         }
     }
 
