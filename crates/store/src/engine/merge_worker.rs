@@ -103,12 +103,19 @@ impl StoreSet {
 
     /// Returns how far the merges are behind. It visits every table.
     pub fn measure_backlog(&self, is_idle: bool) -> Result<MergeBacklog, StoreError> {
+        let conditions = self.read_conditions(is_idle)?;
+        let merges = self.merges.lock();
+        let slice_merges = merges.iter().filter(|(_, (purpose, _))| *purpose != IoPurpose::CheckpointMerge);
+        let waiting_stores: Vec<_> = slice_merges.map(|(store, _)| *store).collect();
+        drop(merges);
         let contents = self.get_contents();
-        Ok(measure_backlog(
-            contents.stores.values().map(|layout| &**layout),
-            self.read_conditions(is_idle)?,
-            &self.config,
-        ))
+        let mut backlog = measure_backlog(contents.stores.values().map(|layout| &**layout), conditions, &self.config);
+        // A store's checkpoint tables wait for the merge of its slice, which must therefore hurry as they accumulate.
+        let waiting_layouts =
+            waiting_stores.iter().filter_map(|store| contents.stores.get(store).map(|layout| &**layout));
+        let waiting_backlog = measure_backlog(waiting_layouts, conditions, &self.config).checkpoint_backlog;
+        backlog.slice_backlog = backlog.slice_backlog.max(waiting_backlog);
+        Ok(backlog)
     }
 
     fn read_conditions(&self, is_idle: bool) -> Result<MergeConditions, StoreError> {
