@@ -27,14 +27,17 @@ const RECLAIM_BYTES_PER_SECOND: f64 = 64.0 * MIB;
 const DELETION_BYTES_PER_SECOND: f64 = 256.0 * MIB;
 /// The longest pause for the budget after one step of work for which no write waits.
 const MAX_DEFERRABLE_PAUSE: Duration = Duration::from_millis(50);
-/// Compactions write at this multiple of the log's rate, since every read consults their inputs until they end.
-const COMPACTION_RATE_FACTOR: f64 = 2.0;
+/// A merge that has just become due writes as fast as the log, and one at `EVEN_BACKLOG` at this multiple. A higher rate
+/// would alternate bursts with idle time; see `journal/decisions/901-even-merges.md`.
+const MAX_MERGE_RATE_FACTOR: f64 = 3.0;
+/// The reclamation of deleted keys writes at this multiple of the log's rate.
+const RECLAIM_RATE_FACTOR: f64 = 2.0;
 /// While requests queue for their reads, the merge of a slice without lag runs at this fraction of its rate.
 const YIELDING_RATE_FACTOR: f64 = 0.125;
 /// The rate grows by this factor for each unit of lag.
 const LAG_FACTOR: f64 = 16.0;
 const MAX_LAG: f64 = 2.0;
-/// Compaction keeps an even rate up to this backlog, by which it has usually finished.
+/// Compaction lags above this backlog, by which it has usually finished.
 const EVEN_BACKLOG: f64 = 1.5;
 /// From this compaction backlog on, a byte of the log needs `MIN_COMPACTION_RATIO` bytes of compaction.
 const THROTTLE_BACKLOG: f64 = 2.5;
@@ -107,7 +110,14 @@ impl State {
             return f64::INFINITY;
         }
         let min_rate = if kind == WorkKind::Reclaim { RECLAIM_BYTES_PER_SECOND } else { MIN_BYTES_PER_SECOND };
-        let factor = if kind == WorkKind::Checkpoint { 1.0 } else { COMPACTION_RATE_FACTOR };
+        let compute_merge_factor =
+            |backlog: f64| MAX_MERGE_RATE_FACTOR.powf(((backlog - 1.0) / (EVEN_BACKLOG - 1.0)).clamp(0.0, 1.0));
+        let factor = match kind {
+            WorkKind::Checkpoint => 1.0,
+            WorkKind::CheckpointMerge => compute_merge_factor(self.checkpoint_merge_backlog),
+            WorkKind::SliceMerge => compute_merge_factor(self.slice_backlog),
+            WorkKind::Reclaim | WorkKind::Copy => RECLAIM_RATE_FACTOR,
+        };
         let rate = (factor * self.recent_rate).max(min_rate / self.store_count);
         let lag = self.compute_lag(kind);
         let is_yielding = kind == WorkKind::SliceMerge && lag == 0.0 && self.load.are_reads_queueing;
@@ -301,9 +311,9 @@ mod tests {
                 kinds.map(|kind| (pacing.state.lock().compute_rate(kind) / MIB).round())
             };
         assert_eq!(measure_rates(1, [0.1, 0.5, 0.5]), [16.0; 3]);
-        assert_eq!(measure_rates(40, [0.5, 1.0, 1.5]), [40.0, 80.0, 80.0]);
-        assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 80.0, 320.0]);
-        assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 1280.0, 80.0]);
+        assert_eq!(measure_rates(40, [0.5, 1.0, 1.25]), [40.0, 40.0, 69.0]);
+        assert_eq!(measure_rates(40, [0.75, 1.5, 2.0]), [160.0, 120.0, 480.0]);
+        assert_eq!(measure_rates(40, [1.0, 2.5, 1.0]), [640.0, 1920.0, 40.0]);
         assert_eq!(measure_rates(0, [0.0, 1.0, 1.0]), [f64::INFINITY; 3]);
     }
 

@@ -22,6 +22,8 @@ use crate::file_system::ignore_not_found;
 const SPARE_SUFFIX: &str = ".spare";
 /// Freeing this much stalls a disk for about a millisecond.
 const SHRINK_STEP_BYTES: u64 = 4 << 20;
+/// A merge retires dozens of small files at once, whose discards would delay the log.
+const MIN_SPARE_BYTES: u64 = 16 << 10;
 
 pub(super) struct SpareFiles {
     /// The size and path of each spare, oldest first.
@@ -45,11 +47,11 @@ impl SpareFiles {
         Ok(Self { files: Mutex::new(files), last_number: AtomicU64::new(last_number) })
     }
 
-    /// Removes the name `path`, and keeps a large file as a spare.
+    /// Removes the name `path`, and keeps the file as a spare unless it is tiny.
     pub fn retire_file(&self, path: &Path) -> io::Result<()> {
         // A symbolic link is small, and so never becomes a spare.
         let metadata = path.symlink_metadata()?;
-        if metadata.nlink() > 1 || metadata.len() < SHRINK_STEP_BYTES {
+        if metadata.nlink() > 1 || metadata.len() < MIN_SPARE_BYTES {
             return fs::remove_file(path);
         }
         let number = self.last_number.fetch_add(1, Ordering::Relaxed) + 1;
@@ -159,6 +161,20 @@ mod tests {
         fs::hard_link(&spares.files.lock().front().unwrap().1, get_path("backup")).unwrap();
         assert_eq!(create_file("5.table").metadata().unwrap().len(), 0);
         assert_eq!(get_path("backup").metadata().unwrap().len(), SHRINK_STEP_BYTES);
+    }
+
+    #[test]
+    fn test_key_file_and_small_table_each_reuse_the_spare_of_their_size() {
+        let directory = tempfile::tempdir().unwrap();
+        let get_path = |name| directory.path().join(name);
+        let spares = SpareFiles::open(directory.path()).unwrap();
+        for (name, size_bytes) in [("1.table", 1 << 20), ("1.keys", 32 << 10)] {
+            spares.create_file(&get_path(name), 0).unwrap().set_len(size_bytes).unwrap();
+            spares.retire_file(&get_path(name)).unwrap();
+        }
+        for (name, size_bytes) in [("2.keys", 32 << 10), ("2.table", 1 << 20)] {
+            assert_eq!(spares.create_file(&get_path(name), size_bytes).unwrap().metadata().unwrap().len(), size_bytes);
+        }
     }
 
     #[test]
