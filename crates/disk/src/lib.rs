@@ -34,6 +34,7 @@ pub use marker::get_default_runtime_directory;
 pub use overlay::{SourceLock, create_overlay};
 pub use quarantine::{QUARANTINE_PREFIX, REPLACED_MARKER_NAME};
 pub use stored_format::{StoredFormat, read_stored_format};
+pub use tables::AsyncPrefetcher;
 
 use crate::file_system::{DirectoryLock, LogDirectory, read_volume_usage};
 use crate::marker::MarkerDirectory;

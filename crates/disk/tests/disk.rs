@@ -3,17 +3,19 @@
 mod interception;
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{BufRead, BufReader, IoSliceMut};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use coppicedb_disk::{StoredFormat, TableIo, open_disk, read_stored_format};
-use coppicedb_model::{Direction, KeyRange};
+use coppicedb_disk::{AsyncPrefetcher, StoredFormat, TableIo, open_disk, read_stored_format};
+use coppicedb_model::{Direction, Key, KeyRange};
 use coppicedb_storage::model_check::{StoreModel, generate_spaces};
-use coppicedb_storage::{OpenError, Opened, SpaceId, Storage, StorageConfig, StorageError};
+use coppicedb_storage::{
+    AlignedBuffer, BLOCK_BYTES, OpenError, Opened, PrefetchJob, SpaceId, Storage, StorageConfig, StorageError,
+};
 use tempfile::TempDir;
 
 const BUDGET_BYTES: u64 = 1 << 20;
@@ -217,6 +219,67 @@ fn test_batch_of_cold_reads_returns_each_value_and_the_damage() {
             assert_eq!(result.unwrap().as_deref(), expected, "table_io={table_io:?}, number={number}");
         }
     }
+}
+
+/// Returns whether the kernel and the file system can read `path` directly without blocking.
+fn supports_nonblocking_reads(path: &Path) -> bool {
+    let file = fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(path).unwrap();
+    let mut buffer = AlignedBuffer::default();
+    let slices = &mut [IoSliceMut::new(buffer.get_blocks(BLOCK_BYTES))];
+    rustix::io::preadv2(&file, slices, 0, rustix::io::ReadWriteFlags::NOWAIT).is_ok()
+}
+
+#[test]
+fn test_asynchronous_prefetches_cache_each_value_and_leave_damaged_and_large_blocks_to_a_thread() {
+    const DAMAGED_KEY: u32 = 0;
+    const LARGE_KEY: u32 = 700;
+    let directories = Directories::new();
+    let path = directories.write_table_file();
+    let mut opened = directories.open_storage().unwrap();
+    opened.storage.put(SPACE, &500u32.to_be_bytes(), b"new");
+    opened.storage.delete(SPACE, &600u32.to_be_bytes());
+    opened.storage.put(SPACE, &LARGE_KEY.to_be_bytes(), &[8; 40_000]);
+    complete_checkpoint(&mut opened);
+    drop(opened);
+    let disk = open_disk(directories.0.path(), directories.1.path(), BUDGET_BYTES, TableIo::Direct, Default::default());
+    let config = StorageConfig { cache_bytes: 16 << 20, ..StorageConfig::from_memory_budget(BUDGET_BYTES) };
+    let mut opened = Storage::open(disk.unwrap(), config).unwrap();
+    opened.storage.handle_tick();
+    fs::File::options().write(true).open(&path).unwrap().write_all_at(&[0xab], 100).unwrap();
+    fs::File::open(&path).unwrap().sync_all().unwrap();
+    let can_read_inline = supports_nonblocking_reads(&path);
+    // The server then uses only threads, as it does for the jobs that this test expects to block.
+    let Ok(mut prefetcher) = AsyncPrefetcher::create() else { return println!("the kernel refuses io_setup") };
+
+    let numbers: Vec<u32> = (100..1_100).step_by(50).collect();
+    for job_numbers in numbers.chunks(2).chain([&[DAMAGED_KEY][..]]) {
+        let keys: Vec<_> = job_numbers.iter().map(|number| Key::copy_from_slice(&number.to_be_bytes())).collect();
+        assert!(opened.storage.prefetch_values(SPACE, &mut keys.iter(), (0, 0)));
+    }
+    let mut blocking_jobs: Vec<_> = opened.storage.take_prefetch_jobs().collect();
+    let (job_count, mut events) = (blocking_jobs.len(), Vec::new());
+    prefetcher.start_jobs(&mut blocking_jobs);
+    let started_at = Instant::now();
+    while events.len() + blocking_jobs.len() < job_count {
+        assert!(started_at.elapsed() < Duration::from_secs(120), "only event_count={} jobs ended", events.len());
+        prefetcher.collect_results(&mut events, &mut blocking_jobs);
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    assert!(blocking_jobs.len() >= 2, "the damaged or the large block was used");
+    // A busy device refuses single reads.
+    assert!(!can_read_inline || events.len() >= 2, "no read has succeeded");
+    events.extend(PrefetchJob::run_batch(&mut blocking_jobs));
+    events.into_iter().for_each(|event| opened.storage.handle_event(event));
+    for number in numbers {
+        let expected = match number {
+            500 => Some(&b"new"[..]),
+            600 | 1_000.. => None,
+            LARGE_KEY => Some(&[8; 40_000][..]),
+            _ => Some(&[7; 500][..]),
+        };
+        assert_eq!(opened.storage.get(SPACE, &number.to_be_bytes()).as_deref(), expected, "number={number}");
+    }
+    assert_eq!(opened.storage.get_statistics().engine_read_count, 0);
 }
 
 #[test]

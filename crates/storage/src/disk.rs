@@ -1,5 +1,6 @@
 //! The interfaces to the machine. `coppicedb-disk` implements them for a real disk, [`crate::memory`] in memory.
 
+use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -127,6 +128,24 @@ pub struct ReadAhead {
     pub may_pause: bool,
 }
 
+/// The progress of a lookup that never waits for the disk itself; see [`Engine::start_lookup`].
+pub enum LookupStep {
+    /// The value of the key, in an allocation of its own.
+    Finished(Option<Bytes>),
+    /// The caller must read a block.
+    NeedsBlock(Box<dyn PausedLookup>),
+    /// The caller must use [`Engine::get`], which reports any damage.
+    MustBlock,
+}
+
+/// A lookup that waits for a block. It keeps the block's file from being removed.
+pub trait PausedLookup: Send {
+    /// Returns a file of the engine's directory, and the offsets of the block in it.
+    fn get_block(&self) -> (&dyn Any, Range<u64>);
+    /// Continues with the bytes at those offsets.
+    fn resume_lookup(self: Box<Self>, block: &[u8]) -> LookupStep;
+}
+
 /// Synchronous scans of checkpointed data.
 pub trait EngineReader: Send + Sync {
     /// Visits the entries of the non-empty `range` in order, until `visit` returns false or about `max_work` units of
@@ -210,6 +229,10 @@ pub trait Engine: EngineReader {
     /// Like [`Self::get`] for each of `keys`. An engine can wait for the disk once for all of them.
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
         keys.iter().map(|(space, key)| self.get(*space, key)).collect()
+    }
+    /// Like [`Self::get`], but leaves each read of the disk to the caller. No later checkpoint affects the result.
+    fn start_lookup(&self, _: SpaceId, _: &[u8]) -> LookupStep {
+        LookupStep::MustBlock
     }
     /// Like a forward [`EngineReader::scan_step`] that waits for the disk once, for a visitor that needs all entries.
     /// Returns `None` if the caller must scan instead. Only a read that may not pause can have visited entries by then.

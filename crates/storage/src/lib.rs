@@ -35,7 +35,7 @@ pub use config::StorageConfig;
 pub use copy::{EngineExport, EngineImport, Export, ImportError};
 pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
-    MarkerStore, ReadAhead, ScanStep, SpillDirectory, WriteLoad,
+    LookupStep, MarkerStore, PausedLookup, ReadAhead, ScanStep, SpillDirectory, WriteLoad,
 };
 pub use error::{OpenError, StorageError};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, correct_bit};

@@ -97,6 +97,10 @@ impl CoreLoop {
                 Event::Disconnected(address) => self.shard.handle_disconnect(address),
             }
         });
+        self.storage_threads.poll_inline_reads(context, |event| {
+            has_input = true;
+            self.shard.get_node_mut().handle_storage_event(event);
+        });
         let mut inputs = std::mem::take(&mut self.inputs);
         let waker = (!has_input).then_some(context.waker());
         self.shared.get_shard(self.shard_index).get_inputs().receive_batch(&mut inputs, waker);

@@ -23,6 +23,7 @@ mod data_directory;
 pub mod feeds;
 mod history;
 mod index_metrics;
+mod inline_reads;
 mod job_queue;
 mod keys;
 mod mailbox;
@@ -168,6 +169,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
                 opened.log_worker,
                 opened.checkpoint_worker,
             )?,
+            has_inline_reads: options.shared.direct_io,
             disk_budget: Arc::clone(&disk_budget),
             transport,
             api_threads,

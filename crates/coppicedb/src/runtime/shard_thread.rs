@@ -38,6 +38,8 @@ pub struct ShardThread {
     pub storage: Storage,
     pub recovery: Recovery,
     pub storage_threads: StorageThreads,
+    /// Whether this thread submits the point reads itself, which needs direct I/O.
+    pub has_inline_reads: bool,
     pub disk_budget: Arc<DiskBudget>,
     pub transport: Transport,
     /// The first runs on the shard's own thread.
@@ -126,6 +128,9 @@ impl ShardThread {
         let started = StartedShard { node_id: node.get_node_id(), is_in_cluster: node.get_map().cluster_id != 0 };
         join_reserved_cpu(index);
         let background_tasks = self.api_threads.remove(0).spawn_tasks(node.get_node_id());
+        if self.has_inline_reads {
+            self.storage_threads.enable_inline_reads();
+        }
         let mut core_loop = CoreLoop::new(shard, index, Arc::clone(&shared), self.transport, self.storage_threads);
         // The first turn applies the recovered log, which no request should wait for.
         if let Err(error) = core_loop.run_first_turn() {

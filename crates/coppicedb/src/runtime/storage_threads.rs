@@ -1,12 +1,13 @@
 //! The threads that use the disk for one shard.
 
+use super::inline_reads::InlineReads;
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
 use crate::affinity::{join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
 use crate::process::{lower_thread_priority, shorten_time_slice};
 use coppicedb_node::Output;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc, task::Context, thread};
 
 /// The number of batches of point reads that can wait for the disk at once in a process, and at least in each shard.
 const POINT_READ_THREAD_COUNT: usize = 4;
@@ -29,6 +30,7 @@ pub struct StorageThreads {
     checkpoint_jobs: Arc<JobQueue<CheckpointJob>>,
     scan_jobs: Arc<JobQueue<PrefetchJob>>,
     point_read_jobs: Arc<JobQueue<PrefetchJob>>,
+    inline_reads: Option<InlineReads>,
     workers: Vec<thread::JoinHandle<()>>,
 }
 
@@ -43,8 +45,16 @@ impl StorageThreads {
             (POINT_READ_THREAD_COUNT / shared.get_active_shard_count()).max(MIN_SHARD_POINT_READ_THREAD_COUNT);
         let (log_jobs, checkpoint_jobs, scan_jobs) = Default::default();
         let point_read_jobs = Arc::new(JobQueue::with_batch_size(POINT_READ_BATCH_SIZE));
-        let threads =
-            Self { shared, shard_index, log_jobs, checkpoint_jobs, scan_jobs, point_read_jobs, workers: Vec::new() };
+        let threads = Self {
+            shared,
+            shard_index,
+            log_jobs,
+            checkpoint_jobs,
+            scan_jobs,
+            point_read_jobs,
+            inline_reads: None,
+            workers: Vec::new(),
+        };
         let mut workers = Vec::new();
         let shared = Arc::clone(&threads.shared);
         let mut is_on_shard_cpu = false;
@@ -96,12 +106,30 @@ impl StorageThreads {
     }
 
     /// Moves the jobs of `output` to their threads.
-    pub fn send_jobs(&self, output: &mut Output) {
+    pub fn send_jobs(&mut self, output: &mut Output) {
         self.log_jobs.send_jobs(&mut output.log_jobs);
         self.checkpoint_jobs.send_jobs(&mut output.checkpoint_jobs);
         let mut scans = output.prefetch_jobs.extract_if(.., |job| !job.is_point_read()).collect();
-        self.point_read_jobs.send_jobs(&mut output.prefetch_jobs);
         self.scan_jobs.send_jobs(&mut scans);
+        if let Some(reads) = self.inline_reads.as_mut().filter(|_| !output.prefetch_jobs.is_empty()) {
+            reads.start_jobs(&mut output.prefetch_jobs);
+        }
+        self.point_read_jobs.send_jobs(&mut output.prefetch_jobs);
+    }
+
+    /// Makes the calling thread, which must be the shard's, run the point reads of direct I/O itself.
+    pub fn enable_inline_reads(&mut self) {
+        let warn = |error: &io::Error| {
+            tracing::warn!("reads of the disk take more CPU time without asynchronous I/O: {error}")
+        };
+        self.inline_reads = InlineReads::create().inspect_err(warn).ok();
+    }
+
+    /// Passes the results of those reads to `handle_event`. Without any, the task of `context` is woken for the next.
+    pub fn poll_inline_reads(&mut self, context: &mut Context<'_>, handle_event: impl FnMut(StorageEvent)) {
+        if let Some(reads) = &mut self.inline_reads {
+            self.point_read_jobs.send_jobs(&mut reads.poll_events(context, handle_event));
+        }
     }
 
     fn spawn_worker<Job: Send + 'static>(

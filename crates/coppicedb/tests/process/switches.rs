@@ -2,6 +2,7 @@
 
 use crate::bank::Bank;
 use crate::client::send_get;
+use crate::damage::{assert_documents, put_documents};
 use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
@@ -51,4 +52,30 @@ fn test_rebooted_nodes_wait_for_a_lost_peer_until_it_is_removed() {
 fn test_no_switch_makes_a_node_trust_a_disk_that_could_be_old() {
     let output = Sandbox::new().run_command("node --rejoin-timeout 1 --help");
     assert!(String::from_utf8_lossy(&output.stderr).contains("unexpected argument '--rejoin-timeout'"), "{output:?}");
+}
+
+#[test]
+fn test_direct_io_serves_checkpointed_items_after_a_restart() {
+    let mut cluster = Cluster::start_in(Sandbox::new(), "--direct-io");
+    // The shard's thread reads these itself, and leaves the large documents to other threads.
+    let build_key = |id: usize| json!({"id": {"N": id.to_string()}});
+    let mut client = cluster.create_client();
+    client.create_table("small");
+    for id in 0..50 {
+        client.call_operation("PutItem", &json!({"TableName": "small", "Item": build_key(id)})).unwrap();
+    }
+    put_documents(cluster.create_client());
+    wait_until("each node has a checkpoint", || {
+        (0..3).all(|index| cluster.fetch_metric(index, "coppice_checkpoints_total") > 0.0)
+    });
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+    (0..3).for_each(|index| cluster.spawn_node(index));
+    cluster.wait_until_healthy();
+    let mut client = cluster.create_client();
+    for id in 0..50 {
+        let response = client.call_operation("GetItem", &json!({"TableName": "small", "Key": build_key(id)})).unwrap();
+        assert_eq!(response["Item"], build_key(id));
+    }
+    assert!(cluster.sum_metric("coppice_store_prefetches_total") > 0.0);
+    assert_documents(client);
 }

@@ -82,6 +82,11 @@ impl OpenFile {
     }
 }
 
+/// Returns the reader of `file`, if that is a file of a [`TableDirectory`] with direct I/O.
+pub(super) fn find_direct_reader(file: &dyn Any) -> Option<&TableReader> {
+    file.downcast_ref::<OpenFile>().map(|file| &*file.reader).filter(|reader| reader.is_direct)
+}
+
 impl File for OpenFile {
     fn get_size_bytes(&self) -> u64 {
         self.size_bytes

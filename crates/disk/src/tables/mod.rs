@@ -4,6 +4,7 @@
 //! table where there is one. See `journal/decisions/110-table-file-io.md`.
 
 mod async_io;
+mod async_prefetcher;
 mod directory;
 mod pacing;
 mod reader;
@@ -15,6 +16,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+pub use async_prefetcher::AsyncPrefetcher;
 use coppicedb_storage::DiskUsage;
 pub(crate) use directory::{TableDirectory, find_work_kind};
 use pacing::Pacing;

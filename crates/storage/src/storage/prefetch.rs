@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 use super::EventKind;
 use crate::engine_copy::EngineCopy;
 use crate::key_list::{CollectedRange, MAX_KEY_COUNT, MAX_VALUE_BYTES, RangeCollector, find_shared_position};
-use crate::{Engine, ReadAhead, SpaceId, Storage, StorageError, StorageEvent, Visitor};
+use crate::{Engine, LookupStep, ReadAhead, SpaceId, Storage, StorageError, StorageEvent, Visitor};
 
 /// With this many jobs outstanding, callers read for themselves.
 const MAX_PENDING_JOB_COUNT: usize = 4_096;
@@ -76,6 +76,23 @@ impl PrefetchJob {
     /// Returns whether the job reads single values. Such jobs cost less CPU in one batch, while a scan would delay it.
     pub fn is_point_read(&self) -> bool {
         matches!(self.target, Target::Values(..))
+    }
+
+    /// Returns the number of keys of a point read, and otherwise 0.
+    pub fn count_keys(&self) -> usize {
+        if let Target::Values(entries, _) = &self.target { entries.len() } else { 0 }
+    }
+
+    /// Calls [`Engine::start_lookup`] for one key of a point read.
+    pub fn start_lookup(&self, key_index: usize) -> LookupStep {
+        let Target::Values(entries, _) = &self.target else { return LookupStep::MustBlock };
+        self.engine.start_lookup(self.space, &entries[key_index].0)
+    }
+
+    /// Like [`Self::run`] for a point read. `values` has the result of the lookup of each key.
+    pub fn finish_lookups(self, values: impl ExactSizeIterator<Item = Option<Bytes>>) -> StorageEvent {
+        assert!(self.is_point_read() && values.len() == self.count_keys(), "each key needs a result");
+        self.complete_job(&mut values.map(Ok))
     }
 
     /// Reads the data, and returns the event for [`Storage::handle_event`].

@@ -23,8 +23,8 @@ use contents::Contents;
 pub use contents::TableTotals;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
-    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, ReadAhead,
-    ScanStep, SpaceId, StorageError, Visitor, WriteBuffer, WriteLoad,
+    BackgroundStatistics, DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, LookupStep,
+    ReadAhead, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer, WriteLoad,
 };
 pub use merge_worker::{Merge, MergeStep};
 pub use scrubber::{RepairStep, Scrubber};
@@ -114,6 +114,12 @@ impl Engine for StoreEngine {
         let keys: smallvec::SmallVec<[_; 8]> = keys.iter().map(locate_key).collect();
         let results = read::get_values(&*self.stores.directory, &keys).into_iter();
         results.map(|result| result.map_err(|error| self.handle_read_error(error))).collect()
+    }
+
+    fn start_lookup(&self, space: SpaceId, key: &[u8]) -> LookupStep {
+        let (store, column) = contents::split_space(space);
+        let contents = self.stores.get_contents();
+        contents.stores.get(&store).map_or(LookupStep::Finished(None), |layout| read::start_lookup(layout, column, key))
     }
 
     fn read_range(

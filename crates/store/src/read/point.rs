@@ -1,10 +1,14 @@
 //! Reads of single keys. The filters and indexes name the block of each key before any is read, so a batch waits for the
 //! disk once. Only a false positive of a filter causes a further round.
 
+use std::any::Any;
 use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key};
+use coppicedb_storage::{LookupStep, PausedLookup};
 use smallvec::SmallVec;
 
 use crate::directory::{Directory, IoPurpose};
@@ -28,44 +32,52 @@ enum Outcome {
     Failed(StoreError),
 }
 
-struct Lookup<'a> {
+impl Outcome {
+    fn into_result(self) -> Result<Option<Bytes>, StoreError> {
+        match self {
+            Self::Unmentioned | Self::Deleted => Ok(None),
+            Self::Value(value) => Ok(Some(value)),
+            Self::Failed(error) => Err(error),
+        }
+    }
+}
+
+/// The search of one key in a list of tables, from the newest to the oldest.
+struct KeySearch {
     table_key: Key,
     hash: KeyHash,
-    tables: TableList<'a>,
     /// The tables before this index do not mention the key.
     table_index: usize,
     /// The block of that table that must be read next.
     block: Option<BlockLocation>,
-    buffer: ExtentBuffer,
     outcome: Outcome,
 }
 
-impl<'a> Lookup<'a> {
-    fn new(table_key: Key, tables: TableList<'a>) -> Self {
+impl KeySearch {
+    fn new(table_key: Key, tables: &[&Table]) -> Self {
         let hash = KeyHash::from_key(&table_key);
         tables.iter().for_each(|table| table.get_filter().preload_line(hash));
-        let buffer = ExtentBuffer::default();
-        Self { table_key, hash, tables, table_index: 0, block: None, buffer, outcome: Outcome::Unmentioned }
+        Self { table_key, hash, table_index: 0, block: None, outcome: Outcome::Unmentioned }
     }
 
     /// Passes the tables that have no block for the key, until one has or the outcome is known.
-    fn find_next_block(&mut self) {
-        while let Some(table) = self.tables.get(self.table_index) {
+    fn find_next_block(&mut self, tables: &[&Table]) {
+        while let Some(table) = tables.get(self.table_index) {
             if table.get_filter().may_contain(self.hash)
                 && table.get_tail().entry_range.as_ref().is_some_and(|range| self.table_key < range.end)
             {
                 let block = table.get_tail().index.find_block(&self.table_key, Direction::Forward);
                 self.block = block.filter(|block| !table.is_block_discarded(block.index));
             }
-            if self.block.is_some() || !self.pass_table() {
+            if self.block.is_some() || !self.pass_table(table) {
                 return;
             }
         }
     }
 
-    /// Leaves a table that has no entry for the key. Returns whether the older tables matter.
-    fn pass_table(&mut self) -> bool {
-        let is_deleted = self.tables[self.table_index].get_tail().deleted_ranges.contains_key(&self.table_key);
+    /// Leaves the current `table`, which has no entry for the key. Returns whether the older tables matter.
+    fn pass_table(&mut self, table: &Table) -> bool {
+        let is_deleted = table.get_tail().deleted_ranges.contains_key(&self.table_key);
         if is_deleted {
             self.outcome = Outcome::Deleted;
         }
@@ -73,37 +85,98 @@ impl<'a> Lookup<'a> {
         !is_deleted
     }
 
+    /// Searches the `contents` of `block`, which the caller has taken from `self.block`.
+    fn search_block(&mut self, tables: &[&Table], block: &BlockLocation, contents: &[u8]) {
+        let table = tables[self.table_index];
+        match find_entry(contents, &self.table_key) {
+            None => self.outcome = Outcome::Failed(table.describe_damage(block)),
+            Some(BlockLookup::Absent) if self.pass_table(table) => self.find_next_block(tables),
+            Some(BlockLookup::Absent) => {}
+            Some(BlockLookup::Tombstone) => self.outcome = Outcome::Deleted,
+            Some(BlockLookup::Value(value)) => self.outcome = Outcome::Value(Bytes::copy_from_slice(value)),
+        }
+    }
+}
+
+/// A search whose blocks are read through the directory.
+struct Lookup<'a> {
+    search: KeySearch,
+    tables: TableList<'a>,
+    buffer: ExtentBuffer,
+}
+
+impl<'a> Lookup<'a> {
+    fn new(table_key: Key, tables: TableList<'a>) -> Self {
+        Self { search: KeySearch::new(table_key, &tables), tables, buffer: ExtentBuffer::default() }
+    }
+
     fn create_read(&mut self) -> Option<ExtentRead<'_>> {
-        let offsets = self.block.as_ref()?.offsets.clone();
-        Some(ExtentRead { file: self.tables[self.table_index].get_readable_file()?, offsets, buffer: &mut self.buffer })
+        let offsets = self.search.block.as_ref()?.offsets.clone();
+        let file = self.tables[self.search.table_index].get_readable_file()?;
+        Some(ExtentRead { file, offsets, buffer: &mut self.buffer })
     }
 
     fn finish_read(&mut self, directory: &dyn Directory, purpose: IoPurpose) {
-        let Some(block) = self.block.take() else { return };
-        match self.search_block(directory, self.tables[self.table_index], &block, purpose) {
-            Ok(Outcome::Unmentioned) if self.pass_table() => self.find_next_block(),
-            Ok(Outcome::Unmentioned) => {}
-            result => self.outcome = result.unwrap_or_else(Outcome::Failed),
+        let Some(block) = self.search.block.take() else { return };
+        let table = self.tables[self.search.table_index];
+        let reread_block = || table.reread_block(directory, &block, purpose).map(Cow::Owned);
+        match table.open_buffered_block(&self.buffer, &block).map_or_else(reread_block, Ok) {
+            Ok(contents) => self.search.search_block(&self.tables, &block, &contents),
+            Err(error) => self.search.outcome = Outcome::Failed(error),
         }
     }
+}
 
-    fn search_block(
-        &self,
-        directory: &dyn Directory,
-        table: &Table,
-        block: &BlockLocation,
-        purpose: IoPurpose,
-    ) -> Result<Outcome, StoreError> {
-        let contents = match table.open_buffered_block(&self.buffer, block) {
-            Some(contents) => contents,
-            None => Cow::Owned(table.reread_block(directory, block, purpose)?),
-        };
-        Ok(match find_entry(&contents, &self.table_key).ok_or_else(|| table.describe_damage(block))? {
-            BlockLookup::Absent => Outcome::Unmentioned,
-            BlockLookup::Tombstone => Outcome::Deleted,
-            BlockLookup::Value(value) => Outcome::Value(Bytes::copy_from_slice(value)),
-        })
+/// A search whose blocks the caller reads.
+struct SteppedLookup {
+    search: KeySearch,
+    layout: Arc<StoreLayout>,
+    slice_index: Option<usize>,
+    /// The table of `search.block`.
+    table: Table,
+}
+
+/// Returns the step that follows from the state of `search`, whose tables are `tables`.
+fn pause_search(
+    search: KeySearch,
+    tables: &[&Table],
+    layout: &Arc<StoreLayout>,
+    slice_index: Option<usize>,
+) -> LookupStep {
+    if search.block.is_none() {
+        return search.outcome.into_result().map_or(LookupStep::MustBlock, LookupStep::Finished);
     }
+    let table = tables[search.table_index].clone();
+    if table.get_readable_file().is_none() {
+        return LookupStep::MustBlock;
+    }
+    LookupStep::NeedsBlock(Box::new(SteppedLookup { search, layout: Arc::clone(layout), slice_index, table }))
+}
+
+impl PausedLookup for SteppedLookup {
+    fn get_block(&self) -> (&dyn Any, Range<u64>) {
+        let (file, block) = self.table.get_readable_file().zip(self.search.block.as_ref()).expect("it needs a block");
+        (file, block.offsets.clone())
+    }
+
+    fn resume_lookup(self: Box<Self>, frame: &[u8]) -> LookupStep {
+        let Self { mut search, layout, slice_index, table } = *self;
+        let block = search.block.take().expect("it needs a block");
+        let Some(contents) = table.open_block(frame, &block) else { return LookupStep::MustBlock };
+        let tables = layout.list_tables(slice_index);
+        search.search_block(&tables, &block, &contents);
+        pause_search(search, &tables, &layout, slice_index)
+    }
+}
+
+/// Runs [`coppicedb_storage::Engine::start_lookup`] on one column of a store.
+pub fn start_lookup(layout: &Arc<StoreLayout>, column: u8, key: &[u8]) -> LookupStep {
+    let table_key = encode_key(column, key);
+    let slice_index = layout.find_slice(&table_key);
+    let tables = layout.list_tables(slice_index);
+    let mut search = KeySearch::new(table_key, &tables);
+    search.find_next_block(&tables);
+    pause_search(search, &tables, layout, slice_index)
 }
 
 /// Passes the outcome of each of `keys`, a table key with the tables to search, to `receive` in order.
@@ -119,13 +192,13 @@ fn look_up_keys<'a>(
         if lookups.is_empty() {
             return;
         }
-        lookups.iter_mut().for_each(Lookup::find_next_block);
-        while lookups.iter().any(|lookup| lookup.block.is_some()) {
+        lookups.iter_mut().for_each(|lookup| lookup.search.find_next_block(&lookup.tables));
+        while lookups.iter().any(|lookup| lookup.search.block.is_some()) {
             // A lookup whose read has failed repeats it, and reports that error.
             _ = read_extents(directory, lookups.iter_mut().filter_map(Lookup::create_read), purpose);
             lookups.iter_mut().for_each(|lookup| lookup.finish_read(directory, purpose));
         }
-        lookups.drain(..).for_each(|lookup| receive(lookup.outcome));
+        lookups.drain(..).for_each(|lookup| receive(lookup.search.outcome));
     }
 }
 
@@ -151,13 +224,7 @@ pub(crate) fn read_values<'a>(
         let tables = layout.list_tables(layout.find_slice(&table_key));
         (table_key, tables)
     });
-    look_up_keys(directory, keys, purpose, |outcome| {
-        receive(match outcome {
-            Outcome::Unmentioned | Outcome::Deleted => Ok(None),
-            Outcome::Value(value) => Ok(Some(value)),
-            Outcome::Failed(error) => Err(error),
-        });
-    });
+    look_up_keys(directory, keys, purpose, |outcome| receive(outcome.into_result()));
 }
 
 /// Removes those `table_keys` of the table `table_number` that a newer table decides. A key stays if its read fails.

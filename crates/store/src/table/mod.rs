@@ -308,7 +308,12 @@ impl Table {
         buffer: &'a ExtentBuffer,
         block: &BlockLocation,
     ) -> Option<Cow<'a, [u8]>> {
-        self.open_buffered_frame(buffer, &block.offsets, FramePosition::Block(block.offsets.start))
+        self.open_block(buffer.get_bytes(&block.offsets)?, block)
+    }
+
+    /// Returns the contents of `block`, or `None` unless `frame` is its intact frame.
+    pub(crate) fn open_block<'a>(&self, frame: &'a [u8], block: &BlockLocation) -> Option<Cow<'a, [u8]>> {
+        open_frame(frame, self.get_id(), FramePosition::Block(block.offsets.start))
     }
 
     fn open_buffered_frame<'a>(

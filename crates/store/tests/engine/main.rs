@@ -1,7 +1,7 @@
 //! Tests of the engine on the in-memory disk: its manifest, checkpoints, file lifetimes and damage reports.
 
-mod copies;
 mod backlog;
+mod copies;
 mod crashes;
 mod damage;
 mod files;

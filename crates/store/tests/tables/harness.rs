@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
-use coppicedb_storage::{DiskUsage, SpaceId, WriteBuffer};
+use coppicedb_storage::{AlignedBuffer, DiskUsage, LookupStep, SpaceId, WriteBuffer};
 use coppicedb_store::directory::{
     File, FileName, FileWriter, IoPurpose, ReadRequest, TableAllocator, TableId, TableOutput,
 };
@@ -14,7 +14,7 @@ use coppicedb_store::memory::MemoryDirectory;
 use coppicedb_store::merge::{
     MergeConditions, MergeJob, MergePlan, StoreChanges, choose_merge, compute_sample_stride, write_checkpoint_table,
 };
-use coppicedb_store::read::{BlockCache, get_values, scan_step};
+use coppicedb_store::read::{BlockCache, get_values, scan_step, start_lookup};
 use coppicedb_store::table::{Table, TableRecord};
 use coppicedb_store::{Directory, StoreConfig, StoreError, StoreLayout};
 
@@ -193,7 +193,34 @@ impl TestStore {
     }
 
     pub fn get_value(&self, column: u8, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        get_values(&self.directory, &[(&self.layout, column, key)]).remove(0)
+        let result = get_values(&self.directory, &[(&self.layout, column, key)]).remove(0);
+        assert_eq!(self.look_up_in_steps(column, key), result.clone().ok(), "column={column}, key={key:?}");
+        result
+    }
+
+    /// Returns `None` if the lookup must block, or if a read fails.
+    fn look_up_in_steps(&self, column: u8, key: &[u8]) -> Option<Option<Bytes>> {
+        let layout = Arc::new(self.layout.clone());
+        let mut step = start_lookup(&layout, column, key);
+        loop {
+            let lookup = match step {
+                LookupStep::Finished(value) => return Some(value),
+                LookupStep::MustBlock => return None,
+                LookupStep::NeedsBlock(lookup) => lookup,
+            };
+            let (file, offsets) = lookup.get_block();
+            let mut files = layout.iterate_tables().filter_map(Table::get_file);
+            let file = files.find(|other| std::ptr::addr_eq(Arc::as_ptr(other), file)).unwrap();
+            let alignment_bytes = self.directory.get_read_alignment() as u64;
+            let offset = offsets.start - offsets.start % alignment_bytes;
+            let mut buffer = AlignedBuffer::default();
+            let data = buffer.get_blocks((offsets.end.next_multiple_of(alignment_bytes) - offset) as usize);
+            let mut requests = [ReadRequest::new(&**file, offset, data)];
+            self.directory.memory.read_batch(&mut requests, IoPurpose::Request);
+            let [ReadRequest { result, .. }] = requests;
+            let block = data[..result.ok()?].get((offsets.start - offset) as usize..(offsets.end - offset) as usize)?;
+            step = lookup.resume_lookup(block);
+        }
     }
 
     /// Appends up to `max_count` entries of `range` to `entries`, in steps of `max_work`. Returns the number of steps.

@@ -95,6 +95,9 @@ impl Model {
         let requests: Vec<_> = keys.iter().map(|(column, key)| (&store.layout, *column, &key[..])).collect();
         let expected_values: Vec<_> = keys.iter().map(|key| Ok(self.entries.get(key).cloned())).collect();
         assert_eq!(get_values(&store.directory, &requests), expected_values, "seed={seed}");
+        if let Some((column, key)) = keys.first() {
+            assert_eq!(store.get_value(*column, key), expected_values[0], "seed={seed}");
+        }
         for start in [0, 1, 2, 255] {
             let first_column = self.entries.keys().map(|(column, _)| *column).find(|column| *column >= start);
             let found_column = store.layout.find_column(start);
