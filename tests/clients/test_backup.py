@@ -13,6 +13,7 @@ import pytest
 import s3_server
 from cluster import start_cluster
 from node_process import wait_until, write_credentials_file
+from stream_reads import BOTH_IMAGES, disable_stream, list_sort_keys, open_shards, read_stream, wait_until_active
 from tables import build_index, build_indexed_definition, build_item, put_items
 
 BUCKET = "archive"
@@ -186,11 +187,20 @@ def test_incremental_exports_apply_only_without_a_gap_and_in_order(fixture):
     records = [{"Item": build_item("a", index, gold=1)} for index in range(3)]
     url = write_export(fixture, "full", records, exportTime=format_time(2))
     fixture.run_command("import", "moved", "--source", url, *KEY_FLAGS, *fixture.s3_flags)
+    assert "LatestStreamArn" not in fixture.client.describe_table(TableName="moved")["Table"]
+    description = fixture.client.update_table(TableName="moved", StreamSpecification=BOTH_IMAGES)["TableDescription"]
+    wait_until_active(fixture.client, "moved")
     changes = [build_change(0), *(build_change(index, gold=2) for index in range(2, 500))]
     assert apply_export(2, 3, changes)["item_count"] == len(changes)
     assert apply_export(2, 3, changes)["item_count"] == 0
     expected_items = [build_item("a", index, gold=min(index, 2)) for index in range(1, 500)]
     assert fixture.scan_items("moved") == expected_items
+    disable_stream(fixture.client, "moved")
+    streams = boto3.client("dynamodbstreams", endpoint_url=fixture.cluster.endpoints[0])
+    assert list_sort_keys(read_stream(streams, open_shards(streams, description["LatestStreamArn"]))) == [
+        0,
+        *range(2, 500),
+    ]
 
     for arguments, options, expected_message in [
         ((4, 5), {}, "does not start at"),

@@ -1,7 +1,6 @@
 """Streams through boto3."""
 
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -11,9 +10,17 @@ import pytest
 from cluster import Cluster
 from node_process import wait_until
 from service_model import check_response
+from stream_reads import (
+    BOTH_IMAGES,
+    describe_stream,
+    disable_stream,
+    list_sort_keys,
+    open_shards,
+    read_stream,
+    read_to_end,
+    wait_until_active,
+)
 from tables import JsonObject, build_definition, build_item, expect_error, put_items
-
-BOTH_IMAGES = {"StreamEnabled": True, "StreamViewType": "NEW_AND_OLD_IMAGES"}
 
 
 @pytest.fixture(scope="module")
@@ -31,42 +38,6 @@ def stream_arn(client: Any, table_name: str) -> str:
     return str(description["TableDescription"]["LatestStreamArn"])
 
 
-def describe_stream(streams: Any, arn: str, **parameters: Any) -> JsonObject:
-    description: JsonObject = streams.describe_stream(StreamArn=arn, **parameters)["StreamDescription"]
-    return description
-
-
-def open_shards(streams: Any, arn: str, iterator_type: str = "TRIM_HORIZON", **parameters: Any) -> dict[str, str]:
-    parameters |= {"StreamArn": arn, "ShardIteratorType": iterator_type}
-    shard_ids = [shard["ShardId"] for shard in describe_stream(streams, arn)["Shards"]]
-    return {name: streams.get_shard_iterator(ShardId=name, **parameters)["ShardIterator"] for name in shard_ids}
-
-
-def read_to_end(streams: Any, iterator: str | None, limit: int = 1000) -> Iterator[JsonObject]:
-    """Yields the records of a shard until it ends."""
-    deadline = time.monotonic() + 120
-    while iterator:
-        assert time.monotonic() < deadline, "the shard has not ended"
-        page = streams.get_records(ShardIterator=iterator, Limit=limit)
-        assert len(page["Records"]) <= limit
-        yield from page["Records"]
-        iterator = page.get("NextShardIterator")
-
-
-def read_stream(streams: Any, iterators: dict[str, str], limit: int = 1000) -> list[JsonObject]:
-    """Returns the records of a stream that ends. Shard ids sort parents before their children."""
-    return [record for _, iterator in sorted(iterators.items()) for record in read_to_end(streams, iterator, limit)]
-
-
-def disable_stream(client: Any, table_name: str) -> None:
-    client.update_table(TableName=table_name, StreamSpecification={"StreamEnabled": False})
-    client.get_waiter("table_exists").wait(TableName=table_name, WaiterConfig={"Delay": 1, "MaxAttempts": 120})
-
-
-def list_sort_keys(records: list[JsonObject]) -> list[int]:
-    return sorted(int(record["dynamodb"]["Keys"]["sk"]["N"]) for record in records)
-
-
 @pytest.mark.parametrize("view_type", ["KEYS_ONLY", "NEW_IMAGE", "OLD_IMAGE", "NEW_AND_OLD_IMAGES"])
 def test_each_change_has_one_record_with_the_images_of_the_view_type(
     client: Any, streams: Any, table: str, view_type: str
@@ -75,7 +46,7 @@ def test_each_change_has_one_record_with_the_images_of_the_view_type(
     client.put_item(TableName=table, Item=build_item("earlier", 0))
     specification = {"StreamEnabled": True, "StreamViewType": view_type}
     client.update_table(TableName=table, StreamSpecification=specification)
-    client.get_waiter("table_exists").wait(TableName=table, WaiterConfig={"Delay": 1, "MaxAttempts": 120})
+    wait_until_active(client, table)
     description = client.describe_table(TableName=table)["Table"]
     assert description["StreamSpecification"] == specification
     client.put_item(TableName=table, Item=first)

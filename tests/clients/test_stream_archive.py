@@ -9,8 +9,8 @@ from botocore.config import Config
 import s3_server
 from cluster import Cluster, start_cluster
 from node_process import wait_until, write_credentials_file
+from stream_reads import BOTH_IMAGES, disable_stream, list_sort_keys, open_shards, read_stream
 from tables import build_definition, build_item, expect_error, put_items
-from test_boto3_streams import BOTH_IMAGES, disable_stream, list_sort_keys, open_shards, read_stream
 
 BUCKET = "archive"
 ITEM_COUNT = 600
