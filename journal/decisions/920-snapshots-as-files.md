@@ -33,6 +33,11 @@ A replica of 5 GB now takes under two minutes, so that was not built.
 
 **An offer without files comes first.** Otherwise a receiver that refuses, as one with a full disk does, would cost the source a checkpoint every two seconds.
 
+## What the planted bugs showed
+
+The reuse of a store id first passed its test, because the stale offer of the interrupted copy took that id and discarded it. The test now creates a group right after the start.
+No test fails if damage does not cancel an export: the loss of a key also ends the leadership that would have offered it. The simulator finds a snapshot with a wrong index at seed 5.
+
 ## Measurements
 
 Three idle nodes ran with one shard each, `--memory 256MB --direct-io`, no TLS, and the items of `purlane`. One was restarted with an empty directory.

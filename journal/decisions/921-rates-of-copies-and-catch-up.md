@@ -22,6 +22,8 @@ The move away still runs to its end after its drain is canceled.
 **Repairs keep 48 MB/s, in place of 16.** That copies 4 GB in 80 s, and costs less CPU than the earlier minimum did. The rate is now for all copies that a shard sends or receives together.
 Before, each copy had a minimum of its own, so a shard with many senders had no limit.
 
+Beside 3,000 requests/s on three nodes, an empty node copied 0.76 GB in 11.0, 10.3 and 12.0 s, and no call failed. The host was too busy to judge the latency.
+
 **Both ends charge catch-up, and the budget decides only the acceleration.** A member always gets twice its group's write rate, so that it gains on the log. The further 16 MB/s fall to 2 while either end is in debt.
 The receiver reports its debt with the flag that already told of a backlogged store, so no message changed.
 

@@ -1,5 +1,6 @@
 //! Snapshots that are copied as files, and the faults that interrupt them. All times are virtual.
 
+use coppicedb_protocol::GroupId;
 use coppicedb_replica::ReplicaConfig;
 
 use crate::harness::{Cluster, GROUP, SECOND};
@@ -130,8 +131,15 @@ fn test_files_that_no_checkpoint_has_covered_do_not_reach_a_later_store() {
     let image = cluster.machines[3].disk.create_image();
     cluster.kill_process(3);
     cluster.machines[3].disk.restore_image(&image);
+    cluster.isolate_machine(3);
+    cluster.start_machine(3);
+    // Only the log has this empty store at the next start.
+    cluster.get_host(3).create_group(GroupId(77));
+    cluster.run_for(SECOND);
+    cluster.kill_process(3);
     cluster.start_machine(3);
     assert_eq!(cluster.get_host(3).get_storage().list_spaces(), []);
+    cluster.network.cut_links.clear();
     write_many(&mut cluster, 20);
     cluster.verify_groups();
 }
