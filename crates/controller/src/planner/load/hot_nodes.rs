@@ -24,8 +24,8 @@ const MIN_SHARE_COUNT: f64 = 8.0;
 /// [`LoadPlan::suspension_load`] as a multiple of the mean led load. A cluster that is overloaded as a whole would lose
 /// more by a suspension than it gains by the move.
 const SUSPENSION_FACTOR: f64 = 5.0;
-/// Where plans can be wide, any other needs this many times that load. Its source can mostly serve what it is offered, and
-/// a suspension would be the only cause of refusals.
+/// Where plans can be wide, only their sources and destinations suspend at that load, and any other node at this multiple.
+/// It can mostly serve what it is offered, so a suspension would be the only cause of refusals.
 const NARROW_SUSPENSION_FACTOR: f64 = 2.0;
 /// A viral node also leads more than this multiple of the write limit.
 const VIRAL_FACTOR: f64 = 3.0;
@@ -170,13 +170,14 @@ impl Round<'_> {
     }
 
     /// `cool_nodes` ends with the coolest. The node takes about `max_destination_count` of them at most, so that enough
-    /// are left for the other parts of its range.
+    /// are left for the other parts of its range. `has_wide_part` is set for the destination of a recent wide plan.
     pub fn offload_node(
         &mut self,
         node: usize,
         is_urgent: bool,
         cool_nodes: &mut Vec<usize>,
         max_destination_count: usize,
+        has_wide_part: bool,
     ) {
         if self.is_viral(node) && max_destination_count >= MIN_WIDE_NODE_COUNT && self.scatter_group(node, cool_nodes) {
             return;
@@ -185,7 +186,8 @@ impl Round<'_> {
         let share_count = load / (PART_FRACTION * self.mean_load.max(self.limits.write_rate.into()));
         let max_share_count = (cool_nodes.len().min(max_destination_count).min(MAX_DESTINATION_COUNT) + 1) as f64;
         let share = load / share_count.min(max_share_count).max(MIN_SHARE_COUNT);
-        let factor = if self.nodes.len() >= MIN_WIDE_NODE_COUNT { NARROW_SUSPENSION_FACTOR } else { 1.0 };
+        let factor =
+            if self.nodes.len() >= MIN_WIDE_NODE_COUNT && !has_wide_part { NARROW_SUSPENSION_FACTOR } else { 1.0 };
         let suspension_load = factor * self.get_suspension_load();
         let mut plans: BTreeMap<GroupId, LoadPlan> = BTreeMap::new();
         for _ in 0..MAX_DESTINATION_COUNT {

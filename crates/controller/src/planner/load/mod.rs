@@ -154,8 +154,8 @@ impl LoadBalancer {
                 if payback_time > MIN_HOT_TIME || is_overloaded {
                     period.started_at = now;
                 }
-                self.viral_parts.remove(&id);
-                round.offload_node(source, is_urgent, &mut cool_nodes, max_destination_count);
+                let has_wide_part = self.viral_parts.remove(&id).is_some();
+                round.offload_node(source, is_urgent, &mut cool_nodes, max_destination_count, has_wide_part);
             }
             self.hot_periods.insert(id, period);
         }
