@@ -17,7 +17,7 @@ A temporary patch printed every traffic window, plan, migration step, election a
 | The first nodes of the second round took all cool nodes. | On 300 nodes, the last ones got one destination each, and failed until second 9. | The destinations of a wide plan divide the cool nodes. |
 | The first contacts of 1,000 gateways saturate a node with frames. For up to 1.5 s it serves about 500 writes/s, and then 4,000. | Plans for that low rate had one to four destinations, each of which needed another round. | From 128 nodes on, the first plan of a node that is not viral waits 2 s. |
 | Twenty parts of 12,000 writes/s each saturate their nodes, and so do many of their own parts. | The third round began in second 7. | With 128 cool nodes, a viral group is divided into 64 equal parts. |
-| A suspension of a node that could serve its load was the only cause of its refusals. | In seconds 8-10, most failures were those of suspended nodes with 1,500-2,400 writes/s. | From 128 nodes on, only a wide plan suspends at five times the mean, and any other at ten times. |
+| A suspension of a node that could serve its load was the only cause of its refusals. | In seconds 8-10, most failures were those of suspended nodes with 1,500-2,400 writes/s. | From 128 nodes on, only the source and the destinations of a wide plan suspend at five times the mean, and any other node at ten times. |
 
 Reports, splits, stale routes and the creation of groups bounded nothing.
 
