@@ -5,12 +5,16 @@
 
 use crate::frame::{Checksum, take_frame};
 use crate::handshake::Stream;
-use std::io;
+use crate::output::Output;
+use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 
 const READ_SIZE_BYTES: usize = 128 << 10;
+/// The input buffer grows only if it has less room, since growing copies the incomplete frame.
+const MIN_READ_SIZE_BYTES: usize = 16 << 10;
+const MAX_WRITE_SLICE_COUNT: usize = 16;
 /// One peer cannot keep the thread from the others for longer than it takes to handle this much.
 const MAX_READ_BYTES_PER_TURN: usize = 1 << 20;
 
@@ -18,18 +22,12 @@ pub(crate) struct Connection {
     stream: Box<dyn Stream>,
     /// The start of an incomplete frame.
     input: Vec<u8>,
-    /// Bytes to send, of which the first `written_size_bytes` are written.
-    pub(crate) output: Vec<u8>,
-    written_size_bytes: usize,
+    pub(crate) output: Output,
 }
 
 impl Connection {
-    pub(crate) fn new(stream: Box<dyn Stream>, output: Vec<u8>) -> Self {
-        Self { stream, input: Vec::new(), output, written_size_bytes: 0 }
-    }
-
-    pub(crate) fn count_unwritten_bytes(&self) -> usize {
-        self.output.len() - self.written_size_bytes
+    pub(crate) fn new(stream: Box<dyn Stream>, output: Output) -> Self {
+        Self { stream, input: Vec::new(), output }
     }
 
     /// Passes each frame that has arrived to `handle_frame`. `context` is woken when there may be more.
@@ -41,7 +39,9 @@ impl Connection {
     ) -> io::Result<()> {
         let mut read_size_bytes = 0;
         loop {
-            self.input.reserve(READ_SIZE_BYTES);
+            if self.input.spare_capacity_mut().len() < MIN_READ_SIZE_BYTES {
+                self.input.reserve(READ_SIZE_BYTES);
+            }
             match pin!(self.stream.read_buf(&mut self.input)).poll(context)? {
                 Poll::Ready(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
                 Poll::Ready(size_bytes) => read_size_bytes += size_bytes,
@@ -65,21 +65,15 @@ impl Connection {
 
     /// Writes as much output as the socket accepts. `context` is woken when it accepts more.
     pub(crate) fn write_output(&mut self, context: &mut Context<'_>) -> io::Result<()> {
-        while self.written_size_bytes < self.output.len() {
-            match Pin::new(&mut self.stream).poll_write(context, &self.output[self.written_size_bytes..])? {
+        while self.output.get_size_bytes() > 0 {
+            let mut slices = [IoSlice::new(&[]); MAX_WRITE_SLICE_COUNT];
+            let slice_count = self.output.fill_slices(&mut slices);
+            match Pin::new(&mut self.stream).poll_write_vectored(context, &slices[..slice_count])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(size_bytes) => self.written_size_bytes += size_bytes,
-                Poll::Pending => {
-                    // Compacting only past the middle moves each byte a constant number of times.
-                    if self.written_size_bytes > self.output.len() / 2 {
-                        self.output.drain(..std::mem::take(&mut self.written_size_bytes));
-                    }
-                    return Ok(());
-                }
+                Poll::Ready(size_bytes) => self.output.consume_bytes(size_bytes),
+                Poll::Pending => return Ok(()),
             }
         }
-        self.written_size_bytes = 0;
-        self.output = Vec::new();
         match Pin::new(&mut self.stream).poll_flush(context) {
             Poll::Ready(result) => result,
             Poll::Pending => Ok(()),

@@ -25,10 +25,13 @@ impl Checksum {
     }
 }
 
+pub(crate) fn encode_header(payload: &[u8], checksum: Checksum) -> [u8; HEADER_SIZE_BYTES] {
+    let fields = [(payload.len() as u32).to_le_bytes(), checksum.compute_bytes(payload)];
+    std::array::from_fn(|index| fields.as_flattened()[index])
+}
+
 pub(crate) fn append_frame(payload: &[u8], checksum: Checksum, buffer: &mut Vec<u8>) {
-    buffer.reserve(HEADER_SIZE_BYTES + payload.len());
-    buffer.extend_from_slice(&(payload.len() as u32).to_le_bytes());
-    buffer.extend_from_slice(&checksum.compute_bytes(payload));
+    buffer.extend_from_slice(&encode_header(payload, checksum));
     buffer.extend_from_slice(payload);
 }
 

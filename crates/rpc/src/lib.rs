@@ -12,6 +12,7 @@ mod connection;
 mod dial;
 mod frame;
 mod handshake;
+mod output;
 mod tls;
 mod transport;
 

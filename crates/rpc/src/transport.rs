@@ -10,8 +10,9 @@ use crate::AddressCheck;
 use crate::address_book::AddressBook;
 use crate::connection::Connection;
 use crate::dial::dial_peer;
-use crate::frame::{Checksum, MAX_FRAME_SIZE_BYTES, append_frame};
+use crate::frame::{Checksum, MAX_FRAME_SIZE_BYTES};
 use crate::handshake::{Handshake, Hello, SessionId};
+use crate::output::Output;
 use crate::tls::TlsEndpoints;
 use coppicedb_protocol::{NodeId, PeerAddress};
 use futures_util::task::AtomicWaker;
@@ -92,7 +93,7 @@ struct Peer {
     connections: Vec<Connection>,
     dial: Option<AbortHandle>,
     /// Frames that wait for a connection.
-    pending_output: Vec<u8>,
+    pending_output: Output,
     failed_dial_count: u32,
     /// The peer that answered at this address, if it advertises another one.
     canonical_index: Option<usize>,
@@ -184,25 +185,25 @@ impl Transport {
 
     /// Returns the peers that take frames more slowly than they are sent. The sender should omit what it can.
     pub fn list_backlogged_peers(&mut self) -> Vec<PeerAddress> {
-        let is_backlogged = |connection: &Connection| connection.count_unwritten_bytes() >= BACKLOG_SIZE_BYTES;
+        let is_backlogged = |connection: &Connection| connection.output.get_size_bytes() >= BACKLOG_SIZE_BYTES;
         self.backlogged_indexes.retain(|&index| self.peers[index].connections.iter().any(is_backlogged));
         self.backlogged_indexes.iter().map(|&index| self.peers[index].address.clone()).collect()
     }
 
     /// Queues a frame until [`Self::flush_frames`], and dials the peer if there is no connection.
-    pub fn send_frame(&mut self, address: &PeerAddress, payload: &[u8]) {
+    pub fn send_frame(&mut self, address: &PeerAddress, payload: Vec<u8>) {
         let index = self.get_or_insert_peer(address);
         let index = self.follow_alias(index);
         let checksum = self.checksum;
         let Some(output) = self.open_output(index) else { return };
-        let queue_size_bytes = output.len();
+        let queue_size_bytes = output.get_size_bytes();
         let size_bytes = payload.len();
         if size_bytes > MAX_FRAME_SIZE_BYTES || queue_size_bytes + size_bytes > MAX_QUEUE_SIZE_BYTES {
             tracing::warn!(peer = %address, size_bytes, queue_size_bytes, "the send queue is full");
             return self.end_session(index);
         }
-        append_frame(payload, checksum, output);
-        if output.len() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
+        output.append_frame(payload, checksum);
+        if output.get_size_bytes() >= BACKLOG_SIZE_BYTES && !self.backlogged_indexes.contains(&index) {
             self.backlogged_indexes.push(index);
         }
         self.counters.sent_frame_count += 1;
@@ -263,7 +264,7 @@ impl Transport {
             remote_session_id: None,
             connections: Vec::new(),
             dial: None,
-            pending_output: Vec::new(),
+            pending_output: Output::default(),
             failed_dial_count: 0,
             canonical_index: None,
             alias_check_at: Instant::now(),
@@ -285,7 +286,7 @@ impl Transport {
     }
 
     /// Returns the buffer to which frames for a peer are appended, and arranges for it to be written.
-    fn open_output(&mut self, index: usize) -> Option<&mut Vec<u8>> {
+    fn open_output(&mut self, index: usize) -> Option<&mut Output> {
         let peer = &self.peers[index];
         if peer.is_disconnected {
             return None;
@@ -365,8 +366,9 @@ impl Transport {
                     }
                     None => {}
                 }
-                let mut output = Vec::new();
-                self.create_hello(index).append_to(&mut output);
+                let (mut reply, mut output) = (Vec::new(), Output::default());
+                self.create_hello(index).append_to(&mut reply);
+                output.append_bytes(&reply);
                 self.add_connection(index, (stream, hello), output);
             }
             HandshakeResult::Dialed { index, session_id, result } => {
@@ -387,7 +389,7 @@ impl Transport {
             Ok((_, hello)) if peer.remote_session_id.is_some_and(|current| current != hello.session_id) => {
                 self.end_session(index);
             }
-            Ok(handshake) => self.add_connection(index, handshake, Vec::new()),
+            Ok(handshake) => self.add_connection(index, handshake, Output::default()),
             Err(_) if !peer.connections.is_empty() => {}
             Err(error) => {
                 peer.failed_dial_count = peer.failed_dial_count.saturating_add(1);
@@ -401,7 +403,7 @@ impl Transport {
     }
 
     /// Adds the connection of a handshake. `output` precedes its frames.
-    fn add_connection(&mut self, index: usize, (mut stream, hello): Handshake, output: Vec<u8>) {
+    fn add_connection(&mut self, index: usize, (mut stream, hello): Handshake, output: Output) {
         if let Ok(remote_address) = stream.get_socket_mut().peer_addr() {
             self.address_book.record_hints(&hello.source, hello.hints, remote_address.ip());
         }
@@ -411,7 +413,7 @@ impl Transport {
         }
         let mut connection = Connection::new(stream, output);
         let peer = &mut self.peers[index];
-        connection.output.extend_from_slice(&mem::take(&mut peer.pending_output));
+        connection.output.append_output(mem::take(&mut peer.pending_output));
         peer.connections.push(connection);
         peer.remote_session_id = Some(hello.session_id);
         peer.failed_dial_count = 0;
@@ -433,7 +435,7 @@ impl Transport {
         // Reused IP addresses can make a cycle of aliases, in which each dial starts the next.
         peer.failed_dial_count = peer.failed_dial_count.saturating_add(1);
         if let Some(output) = self.open_output(canonical_index) {
-            output.extend_from_slice(&frames);
+            output.append_output(frames);
         }
         self.peers[canonical_index].waker.wake_by_ref();
     }
@@ -458,7 +460,7 @@ impl Transport {
             dial.abort();
         }
         peer.connections.clear();
-        peer.pending_output = Vec::new();
+        peer.pending_output = Output::default();
         peer.local_session_id.sequence += 1;
         peer.remote_session_id = None;
         self.remove_alias(index);

@@ -51,7 +51,7 @@ async fn create_pair(keys: [Option<&ClusterKey>; 2]) -> [Endpoint; 2] {
 
 fn send_frame(endpoints: &mut [Endpoint], source_index: usize, destination_index: usize, payload: &[u8]) {
     let address = endpoints[destination_index].address.clone();
-    endpoints[source_index].transport.send_frame(&address, payload);
+    endpoints[source_index].transport.send_frame(&address, payload.to_vec());
 }
 
 async fn poll_until(endpoints: &mut [Endpoint], condition: impl Fn(&[Endpoint]) -> bool) {
@@ -105,7 +105,7 @@ async fn test_closed_and_refused_connections_are_reported_and_replaced() {
     poll_until(&mut endpoints, |all| !all[1].frames.is_empty()).await;
     let address = endpoints.pop().unwrap().address;
     poll_until(&mut endpoints, |all| all[0].disconnects.len() == 1).await;
-    endpoints[0].transport.send_frame(&address, b"lost");
+    endpoints[0].transport.send_frame(&address, b"lost".to_vec());
     poll_until(&mut endpoints, |all| all[0].disconnects.len() == 2).await;
 
     endpoints.push(create_endpoint(&address, None).await);
@@ -136,7 +136,7 @@ async fn test_restarted_peer_replaces_connection_that_never_closed() {
 async fn test_alias_and_own_address_are_reachable() {
     let mut endpoints = create_pair([None, None]).await;
     let alias = endpoints[1].address.replace("127.0.0.1", "localhost").into();
-    endpoints[0].transport.send_frame(&alias, b"alias");
+    endpoints[0].transport.send_frame(&alias, b"alias".to_vec());
     send_frame(&mut endpoints, 0, 1, b"advertised");
     send_frame(&mut endpoints, 0, 0, b"own");
     poll_until(&mut endpoints, |all| all[0].frames.len() == 1 && all[1].frames.len() == 2).await;
@@ -277,7 +277,7 @@ async fn test_hint_that_leads_to_another_process_is_ignored() {
     let stopped_address = endpoints.pop().unwrap().address;
     poll_until(&mut endpoints, |all| all[0].disconnects.len() == 1).await;
     endpoints.push(server.create_endpoint("c", 2).await);
-    endpoints[0].transport.send_frame(&stopped_address, b"lost");
+    endpoints[0].transport.send_frame(&stopped_address, b"lost".to_vec());
     poll_until(&mut endpoints, |all| all[0].disconnects.len() + all[1].frames.len() == 2).await;
     assert_eq!(endpoints[1].frames, []);
 }

@@ -189,7 +189,7 @@ impl CoreLoop {
     fn flush_output(&mut self, turn_duration: Duration) {
         let started_at = self.shared.read_clock();
         for (address, payload) in self.output.frames.drain(..) {
-            self.transport.send_frame(&address, &payload);
+            self.transport.send_frame(&address, payload);
         }
         self.transport.flush_frames();
         self.storage_threads.send_jobs(&mut self.output);

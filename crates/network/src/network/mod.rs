@@ -103,7 +103,8 @@ struct Peer {
     map_version: Option<u64>,
     /// The open frame, or an empty one.
     frame: Frame,
-    previous_frame_bytes: usize,
+    /// A maximum of the sizes of its recent frames. A frame that outgrows its buffer is copied.
+    expected_frame_bytes: usize,
 }
 
 impl Peer {
@@ -115,12 +116,17 @@ impl Peer {
             baseline: None,
             map_version: None,
             frame: Frame::default(),
-            previous_frame_bytes: 0,
+            expected_frame_bytes: 0,
         }
     }
 
     fn take_frame(&mut self, node_id: NodeId) -> (NodeId, PeerAddress, Frame) {
-        self.previous_frame_bytes = self.frame.bytes.len();
+        self.expected_frame_bytes = self
+            .frame
+            .bytes
+            .len()
+            .max(self.expected_frame_bytes - self.expected_frame_bytes / 16)
+            .min(MAX_INITIAL_FRAME_BYTES);
         (node_id, self.address.clone(), std::mem::take(&mut self.frame))
     }
 }
@@ -356,7 +362,7 @@ impl Network {
         let Some(peer) = find_peer(&mut self.peers, &self.map, node_id) else { return false };
         let frame = &mut peer.frame;
         if frame.bytes.is_empty() {
-            frame.bytes.reserve((peer.previous_frame_bytes + 512).min(MAX_INITIAL_FRAME_BYTES));
+            frame.bytes.reserve((peer.expected_frame_bytes + 512).next_power_of_two().min(MAX_INITIAL_FRAME_BYTES));
             frame.bytes.resize(HEADER_BYTES, 0);
         }
         if class != TrafficClass::Immediate {
