@@ -6,7 +6,8 @@
 use bytes::{Bytes, BytesMut};
 use coppicedb_model::preload_memory;
 
-const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// mimalloc gives a block above 80 KiB slices of 64 KiB of its own, with a header, so one of 256 KiB would take 320.
+const MAX_CHUNK_BYTES: usize = 32 << 10;
 /// A new chunk holds at most this fraction of the bytes so far, which bounds the unused memory.
 const CHUNK_DIVISOR: usize = 8;
 /// The memory for the next value is preloaded up to this size. The processor detects a longer copy by itself.
@@ -27,7 +28,7 @@ impl ValueArena {
 
     pub fn copy_value(&mut self, value: &[u8]) -> Bytes {
         if self.chunk.capacity() < value.len() {
-            let chunk_bytes = (self.size_bytes / CHUNK_DIVISOR).min(MAX_CHUNK_BYTES);
+            let chunk_bytes = ((self.size_bytes / CHUNK_DIVISOR + 1).next_power_of_two() / 2).min(MAX_CHUNK_BYTES);
             if value.len() > chunk_bytes / CHUNK_DIVISOR {
                 self.size_bytes += value.len();
                 return Bytes::copy_from_slice(value);
