@@ -36,3 +36,14 @@ Nine nodes with four shards each shared six cores of a busy machine, over loopba
 | | On | 0.76 | 12.5, 11.7 | 267, 285 |
 
 A pair of these processes exchanges only 400 frames a second, against about 2,000 in the large cluster, so this shows the mechanism and not its gain.
+
+The final version ran on 24 eight-core machines with 40 gateways, whose hosts took a fifth of their CPU. Entry 951 has these runs.
+
+| Build | Closed loop, thousand item writes/s | Packets for a request | At 250,000: GetItem p50; the median generator's p99, ms |
+| --- | --- | --- | --- |
+| With trunks | 258 | 1.04 | 35; 300 |
+| The native store without them, two runs | 227, 211 | 1.9 | 74, 87; 571, 463 |
+| 7d50ad21 | 189 | 2.0 | 266; 1,397 |
+
+A first run with trunks, on machines that had just started, was far worse: 229,000 in the closed loop, and 212,000 of 250,000 with 28,000 failed calls, while one slow machine stalled all clients. The repeat had no failed call.
+No other build ran on new machines, so it is not excluded that trunks bear a slow machine less well. Clients that use HTTP directly stayed below the threshold, and reached 19,000 and 43,000 against 44,000.

@@ -40,6 +40,9 @@ The first three together had ratios of 0.94-1.00, with a mean of 0.97. Beyond me
 **Huge pages for the heap matter more than any of these.** Without them the ratio was 1.10-1.11. A node gives them up for good when it nears its memory limit ([entry 426](426-resident-memory.md)), which one with
 `--memory 512MB` did in the longest of five runs. Of its 460 MiB, about 210 were live blocks and 33 the program. Returning every free page at once, without huge pages, still left 380.
 
+With the smaller chunks, nine such nodes with 2 GB of data peaked at 445-492 MiB in a closed loop, and all kept their huge pages. Setting aside 32 MiB more lowered the peaks to 450-477, and 64 MiB to 445-462,
+but each step raised the cold reads of a request by 6-7%. The setting was left as it is, so a long run or a burst can still cross the limit.
+
 ## Against 7d50ad21 and PostgreSQL
 
 Both builds and PostgreSQL ran alternately on an idle AMD EPYC VM of family 25. [performance.md](../../docs/reference/performance.md#rate-for-each-core) has the method and the ratios. Rates are thousands/s with a p99 in limit.
