@@ -72,8 +72,8 @@ One client timed the operations of `width.py` on two busy cores, and again as th
 | BatchGetItem of 100, with items of 100 B; 4 KB | 17; 14 | 3; 8 |
 | Scan of 1 MB | 5 | 14 |
 
-After a million deletions at the head of one hash key, a Query with `Limit` 1 had a median of 0.6-0.8 ms after the second and third of three failovers, a checkpoint and a restart of all nodes. Another cluster shared the cores until the
-first failover, and the medians were then 3 ms before the deletions and 8-17 after them. **The first such Query took 1 s**, since it passes every deleted key once.
+After a million deletions at the head of one hash key, a Query with `Limit` 1 had a median of 0.8 ms on busy cores, and 0.6-0.9 ms after each of three failovers, a checkpoint and a restart of all nodes. The first Query
+after each of those took 1.4-4.7 ms. **The first one after the deletions took 309 ms**, since it passes every deleted key once. In an earlier run beside another cluster it took 1 s, and the medians were 8-17 ms while that cluster ran.
 
 ## Wrong guesses
 
