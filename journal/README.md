@@ -299,6 +299,27 @@ the commit at which it was written, and a later one on the same subject can repl
 - [884](decisions/884-independent-test-of-catch-up-and-recovery.md) An independent test of catch-up, disk proofs and the recovery of groups
 - [885](decisions/885-independent-test-of-permissions-imports-and-load.md) An independent test of permissions, imports, the converter and the guarantees under load
 - [886](decisions/886-review-of-changed-tests.md) A review of the tests that changed after af61ea65
+- [900](decisions/900-cold-reads-on-the-shard-thread.md) Cold reads on the shard's thread
+- [901](decisions/901-even-merges.md) Even merges, and spare files of any size
+- [902](decisions/902-the-store-against-rocksdb.md) The store against RocksDB on a cluster
+- [910](decisions/910-tests-of-rocksdb-on-the-native-store.md) Each fault that was tested on RocksDB is tested on the native store
+- [911](decisions/911-removing-rocksdb.md) What the native store needed to ship alone
+- [920](decisions/920-snapshots-as-files.md) Snapshots as files
+- [921](decisions/921-rates-of-copies-and-catch-up.md) The rates of copies and of catch-up
+- [930](decisions/930-trunks.md) One connection for each pair of busy processes
+- [931](decisions/931-the-request-path-on-the-native-store.md) The request path on the native store
+- [940](decisions/940-rounds-of-a-viral-range.md) The rounds of a viral range on 1,000 nodes
+- [942](decisions/942-planning-on-another-thread.md) The controller plans on another thread
+- [943](decisions/943-five-replicas-of-the-controller.md) Five replicas of the controller
+- [950](decisions/950-density-on-the-native-store.md) Density on the native store
+- [951](decisions/951-the-recommended-cluster.md) The recommended cluster
+- [952](decisions/952-whole-players-for-one-generator.md) Whole players for one generator
+- [960](decisions/960-streams.md) Streams on feeds
+- [961](decisions/961-stream-archive.md) Older stream records move to an object store
+- [970](decisions/970-tests-that-lost-lines.md) The test files that lost lines after 7d50ad21
+- [971](decisions/971-independent-test-of-the-native-store.md) An independent test of the native store, its conversion and its snapshots
+- [972](decisions/972-independent-test-of-streams-and-upgrades.md) An independent test of streams and rolling upgrades
+- [980](decisions/980-rolling-upgrades.md) Rolling upgrades: the format version spreads with the frames
 
 ## Bugs
 
@@ -596,3 +617,9 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [471](bugs/7471-superseded-put-in-a-snapshot-page.md) A snapshot page showed half a transaction after a superseded put
 - [474](bugs/7474-loss-report-has-a-late-time.md) the report of `recover-group` gave a time after the lost writes
 - [475](bugs/7475-loss-report-follows-a-fast-clock.md) the report of `recover-group` gave a time from a fast clock
+- [480](bugs/7480-incomplete-majority-restarts.md) two incomplete replicas restart, and their group never serves again
+- [485](bugs/7485-down-nodes-block-repairs.md) the last reports of down nodes blocked repairs
+- [490](bugs/7490-abandoned-request-arrives-late.md) the load generator reported lost writes after its own timeouts
+- [491](bugs/7491-other-files-cause-snapshots.md) other programs' files on a volume made a returning zone need snapshots
+- [500](bugs/7500-socket-of-unknown-age-accepts-an-expired-write.md) A write that waited in the accept queue applied after its deadline, if the kernel reported no socket age
+- [501](bugs/7501-child-shard-expires-beside-its-parent.md) A consumer skips the expired records of a child shard
