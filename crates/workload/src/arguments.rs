@@ -196,6 +196,9 @@ pub struct BenchArguments {
     /// Seconds after which a write with an unknown outcome can no longer apply, and is read back.
     #[arg(long, env = "COPPICE_BENCH_IN_DOUBT_DELAY", default_value = "6", value_parser = parse_seconds)]
     pub in_doubt_delay: Duration,
+    /// Seconds for which the network can hold a request. They are added to --in-doubt-delay after a try without a response.
+    #[arg(long, env = "COPPICE_BENCH_MAX_NETWORK_DELAY", default_value = "0.001", value_parser = parse_seconds)]
+    pub max_network_delay: Duration,
     /// Seconds that an open-loop request may wait for a free connection before it is dropped as failed.
     #[arg(long, env = "COPPICE_BENCH_MAX_BACKLOG", default_value = "1", value_parser = parse_seconds)]
     pub max_backlog: Duration,

@@ -66,7 +66,8 @@ fn get_send_deadline(arguments: &BenchArguments, schedule: &Schedule) -> Instant
 
 /// Returns the Unix time after which no write of the run can apply, or zero for a run that no other process shares.
 fn compute_write_deadline(arguments: &BenchArguments, schedule: &Schedule) -> u64 {
-    let deadline = get_send_deadline(arguments, schedule) + arguments.request_timeout + arguments.in_doubt_delay;
+    let deadline = get_send_deadline(arguments, schedule) + arguments.request_timeout;
+    let deadline = deadline + arguments.max_network_delay + arguments.in_doubt_delay;
     if arguments.process_count == 1 { 0 } else { schedule.start_unix_seconds + (deadline - schedule.start).as_secs() }
 }
 

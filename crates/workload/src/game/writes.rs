@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
@@ -67,7 +67,7 @@ impl GameTraffic {
         match self.client.call_operation(operation, exchange).await {
             Ok(()) if plan.class == RequestClass::BatchWrite && !is_batch_complete(exchange) => {
                 let Some(unprocessed_keys) = context.report_error(list_unprocessed_keys(exchange)) else {
-                    self.resolve_later(plan);
+                    self.resolve_later(plan, Duration::ZERO);
                     return completion;
                 };
                 if unprocessed_keys.len() < plan.slots.len() {
@@ -84,9 +84,13 @@ impl GameTraffic {
                 }
                 self.end_writes(plan, |_| true);
             }
-            Err(CallError::TimedOut(_) | CallError::Unanswered(_)) => {
+            Err(error @ (CallError::TimedOut(_) | CallError::Unanswered(_))) => {
                 self.unknown_update_count.update(|count| count + plan.accounts.len() as u64);
-                self.resolve_later(plan);
+                let has_arrived = matches!(error, CallError::TimedOut(_));
+                self.resolve_later(
+                    plan,
+                    if has_arrived { Duration::ZERO } else { context.arguments.max_network_delay },
+                );
             }
             Err(error) => {
                 if let CallError::ConditionFailed(action_index) = error {
@@ -114,10 +118,11 @@ impl GameTraffic {
         }
     }
 
-    /// Reads the slots of `plan` after `--in-doubt-delay`, by which time the write has applied or never will.
-    fn resolve_later(self: &Rc<Self>, plan: WritePlan) {
+    /// Reads the slots of `plan` after `arrival_delay` and `--in-doubt-delay`, by which time the write has applied or never
+    /// will.
+    fn resolve_later(self: &Rc<Self>, plan: WritePlan, arrival_delay: Duration) {
         let delay = self.client.context.arguments.in_doubt_delay;
-        self.last_in_doubt_deadline.set(Instant::now() + delay);
+        self.last_in_doubt_deadline.update(|deadline| deadline.max(Instant::now() + arrival_delay + delay));
         if plan.slots.is_empty() {
             return;
         }
@@ -128,6 +133,7 @@ impl GameTraffic {
         self.in_doubt_count.update(|count| count + 1);
         let traffic = self.clone();
         tokio::task::spawn_local(async move {
+            tokio::time::sleep(arrival_delay).await;
             let mut unresolved_plan = Some(plan);
             while let Some(plan) = unresolved_plan {
                 tokio::time::sleep(delay).await;

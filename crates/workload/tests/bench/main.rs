@@ -260,6 +260,21 @@ fn test_unknown_outcomes_are_resolved() {
 }
 
 #[test]
+fn test_write_without_a_response_is_read_back_after_the_network_delay() {
+    let server = MockServer::start_server(Fault::None);
+    run_small_bench(&server, "purlane --phases create,fill");
+    let was_dropped = AtomicBool::new(false);
+    let is_item_write =
+        |request: &serde_json::Value| request["Key"].is_object() && request["ConditionExpression"].is_string();
+    let url =
+        server.add_gateway(move |_, request| !is_item_write(request) || was_dropped.swap(true, Ordering::Relaxed));
+    let started_at = Instant::now();
+    let command = format!("purlane --phases run,verify --max-attempts 1 --max-network-delay 6 {SMALL_RUN}");
+    assert_verified(&try_command_at(&url, &command).unwrap());
+    assert!(started_at.elapsed() > Duration::from_secs(6));
+}
+
+#[test]
 fn test_retries_repeat_invocation_id_and_body() {
     let server = MockServer::start_server(Fault::Unreliable);
     let summary = run_small_bench(&server, "hot-item");
