@@ -27,3 +27,4 @@ The full test suite kept the load average of the 32 cores between 100 and 200, s
 ## Planted bugs
 
 The simulator caught each of the nine planted bugs of streams that have no test of their own, within the first 19 seeds.
+It did not catch a barrier that ignores intents in four minutes of seeds, so that bug names a unit test.
