@@ -152,7 +152,9 @@ def run_backfill(cluster: Cluster, _: int, end_time: float) -> Summary:
     attributes = [{"AttributeName": name, "AttributeType": "S"} for name in ("pk", "sk")]
     update = {"AttributeDefinitions": attributes, "GlobalSecondaryIndexUpdates": [{"Create": index}]}
     client.call_operation("UpdateTable", {"TableName": "purlane", **update})
-    result = measure_duration(lambda: describe_table()["GlobalSecondaryIndexes"][0]["IndexStatus"] == "ACTIVE", end_time)
+    result = measure_duration(
+        lambda: describe_table()["GlobalSecondaryIndexes"][0]["IndexStatus"] == "ACTIVE", end_time
+    )
     return {**result, "table_mib": round(size_bytes / MIB)}
 
 
