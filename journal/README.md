@@ -320,6 +320,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [971](decisions/971-independent-test-of-the-native-store.md) An independent test of the native store, its conversion and its snapshots
 - [972](decisions/972-independent-test-of-streams-and-upgrades.md) An independent test of streams and rolling upgrades
 - [980](decisions/980-rolling-upgrades.md) Rolling upgrades: the format version spreads with the frames
+- [962](decisions/962-cost-of-a-stream.md) The cost of a stream
 
 ## Bugs
 
