@@ -21,7 +21,6 @@ BARRIER_TIMEOUT_SECONDS = 15
 CANDIDATES_PER_SHARE = 3
 # A machine renews its claim while it works on a share. Otherwise every idle machine would repeat a long one.
 CLAIM_RENEWAL_SECONDS = 15
-CLAIM_TIMEOUT_SECONDS = 60
 COUNTER_PREFIX = "total_"
 
 
@@ -113,22 +112,23 @@ class Coordinator:
     ) -> None:
         """Returns once every share has a result. `run_share` returns one, or None to be called again.
 
-        When no share has been completed for `timeout` seconds, the machines that are done take over unclaimed ones.
+        The machines that are done take over each share whose claim is absent, or older than `timeout` seconds.
         While most shares are missing, they first wait for --stall-timeout. A later run does not repeat the complete
         shares of the same `work_name`.
         """
         self._work_name = work_name or f"{self._run_number}-{self._barrier_count}"
         name = f"shares-{self._work_name}"
+        started_at = time.time()
         if own_index is not None:
             self._complete_share(own_index, run_share)
         idle_since = time.time()
-        while missing_indexes := sorted(set(range(share_count)) - get_indexes(item := self._read_item(name))):
+        while missing_indexes := sorted(set(range(share_count)) - get_indexes(self._read_item(name))):
             complete_count = share_count - len(missing_indexes)
-            is_overdue = 2 * complete_count >= share_count and measure_silence(item) > timeout
+            is_overdue = 2 * complete_count >= share_count and time.time() - started_at > CLAIM_RENEWAL_SECONDS
             is_overdue = is_overdue or time.time() - idle_since > self._stall_timeout
             is_candidate = random.random() < CANDIDATES_PER_SHARE * len(missing_indexes) / max(complete_count, 1)
             share_index = random.choice(missing_indexes)
-            if is_overdue and is_candidate and self._claim_share(share_index):
+            if is_overdue and is_candidate and self._claim_share(share_index, timeout):
                 logging.info("taking over share_index=%d", share_index)
                 self._complete_share(share_index, run_share)
             else:
@@ -146,14 +146,14 @@ class Coordinator:
                 return results
             parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]
 
-    def _claim_share(self, share_index: int) -> bool:
+    def _claim_share(self, share_index: int, timeout: float) -> bool:
         """Returns whether no other machine has recently claimed the share."""
         now = int(time.time())
         parameters = {
             "TableName": self._table,
             "Item": self._build_claim(share_index),
             "ConditionExpression": "attribute_not_exists(pk) OR claimed_at < :expired",
-            "ExpressionAttributeValues": {":expired": {"N": str(now - CLAIM_TIMEOUT_SECONDS)}},
+            "ExpressionAttributeValues": {":expired": {"N": str(now - timeout)}},
         }
         return self._database.call_operation("PutItem", parameters) is not None
 

@@ -33,9 +33,10 @@ OVERLOAD_CONCURRENCY_FACTOR = 16
 MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT = 256, 2048
 REQUESTS_PER_ITEM_WRITE = 2
 # A fill that stalls ends before another machine takes over its share, so that it cannot reset accounts later.
-FILL_STALL_SECONDS = 30
-FILL_TAKEOVER_SECONDS = 45
-VERIFY_TAKEOVER_SECONDS = 8
+# The last batches of a share are those of the slowest group, which can refuse them for over a minute.
+FILL_STALL_SECONDS = 240
+FILL_TAKEOVER_SECONDS = 300
+VERIFY_TAKEOVER_SECONDS = 45
 WARM_TIMEOUT_SECONDS = 120
 # Nodes are killed and started again at these fractions of their phase.
 KILL_FRACTION, RESTART_FRACTION = 0.2, 0.8

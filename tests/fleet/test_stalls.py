@@ -50,6 +50,21 @@ class StallTest(unittest.TestCase):
         with self.assertRaisesRegex(StallError, "machine_count=4"):
             self.create_coordinator(["0"]).pass_barrier({})
 
+    def test_lost_share_is_taken_over_while_others_still_complete(self):
+        arrived_indexes, taken_indexes = ["0", "1", "2", "3"], []
+
+        def call_operation(*_):
+            return {"Item": {"arrived": {"NS": arrived_indexes}, "arrived_at": {"N": str(self.now)}}}
+
+        def run_share(index):
+            taken_indexes.append(index)
+            arrived_indexes.append(str(index))
+            return {}
+
+        self.options.stall_timeout = 100 * STALL_TIMEOUT_SECONDS
+        Coordinator(self.options, SimpleNamespace(call_operation=call_operation)).complete_shares(5, None, 1, run_share)
+        self.assertEqual(taken_indexes, [4])
+
     def test_share_of_a_lost_majority_is_taken_over_and_ends_if_it_keeps_failing(self):
         with self.assertRaisesRegex(StallError, "keeps failing"):
             self.create_coordinator(["0"]).complete_shares(5, None, 1, lambda _: None)
