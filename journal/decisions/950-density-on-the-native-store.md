@@ -41,6 +41,16 @@ The second fill's peak of 24.4 GB was a follower that received a snapshot of 7.5
 
 On the slowest machines, a stall made the generator open 2,048 TLS connections, and its node then served almost nothing for 15 s. The load test now allows the connections for one second of requests.
 
+### A third fill was slower
+
+Commit 6501cad5 ran with `--compression always`, and its first 13 minutes were beside the large machines. It made **3.1 MB/s**: the shares ended after 1,206, 1,338 and 1,992 s, and the fullest disk had **23.5 GB**. Compressing from the start showed no gain.
+
+Postponing refused batches had a cost that was overlooked. Six generators were left with only one slow group's batches, had none acknowledged for 30 s, and ended. A fill continues from its oldest unacknowledged batch, which for one of them was at 13%.
+The other 18 had finished after 1,518 s. The load test now allows 240 s without progress. It also takes over a lost machine's share once its claim has expired; before, it waited for a pause in the completions, which 1,000 machines would not have.
+**Neither change has run on separate machines**, and a fill that does restart still repeats most of its share. Storing the postponed batches in the checkpoint would fix that.
+
+So 6 TB on 1,000 machines needs 20-33 minutes for its fill at best, and can fill the fullest disks. 4 TB leaves room in both.
+
 ## 4 GB on each of 12 machines
 
 The build had the snapshots of 37c24a64. The fill made 6.3 MB/s. The load was 175-250 item writes/s for each machine, which saturates the slowest, so up to 1.7% of the requests failed or were dropped in these phases. The final verification was complete.
@@ -54,9 +64,10 @@ The build had the snapshots of 37c24a64. The fill made 6.3 MB/s. The load was 17
 
 ## Power loss
 
-Six machines lost their unsynced writes, while a client on a seventh knew every acknowledged write and recorded a history. The restart markers were deleted too. The build was 25ba8a6a.
+Six machines lost their unsynced writes, while a client on a seventh knew every acknowledged write and recorded a history. The restart markers were deleted too. The build was 25ba8a6a, and 6d2c931f for the last row.
 
 | Data on each machine | Power losses | Result |
 | --- | --- | --- |
 | 1 GB of items that 7d50ad21 had written | All machines under 7d50ad21; all again, five of them in the middle of the conversion; two single machines, a zone, and all | Verified, with a history of 11,968 operations |
 | 1.5 GB, during the fill of the last third and a closed loop | Five times all machines, and eight single ones | Verified, and `check-replicas` found all 39 replicas equal |
+| 1.5 GB, during the fill, a closed loop of `new-keys` and the verification | Eight times all machines, and six single ones | Verified, with a history of 4,446 operations |
