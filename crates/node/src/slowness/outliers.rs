@@ -23,6 +23,9 @@ const MIN_CAPACITY_FRACTION: f64 = 0.6;
 /// the kernel and the disk, so any leader of its groups would look slow. Spreading that load is the balancer's job.
 const HOT_REQUEST_FACTOR: f64 = 1.5;
 const MIN_HOT_UTILIZATION: f64 = 0.2;
+/// The margin for the round trip of such a node is at least this multiple of its timers' lateness, and `MIN_HOT_MARGIN`.
+const HOT_LATENESS_FACTOR: u32 = 4;
+const MIN_HOT_MARGIN: Duration = Duration::from_millis(50);
 /// Above this prefetch rate, of the node itself or of the median node, the margin is at least `COLD_READ_MARGIN`. Those
 /// reads delay a node's turns, and the next leader of its groups would have more of them, because its cache is cold.
 const COLD_PREFETCH_RATE: f64 = 1_000.0;
@@ -95,18 +98,23 @@ impl Baseline {
     /// Returns `None` unless `sample` is an outlier. The limits are lower if its node `is_degraded`, because the
     /// handoff of its groups has lowered its delays.
     pub fn check_sample(&self, sample: &NodeSample, is_degraded: bool) -> Option<Outlier> {
-        let Measurements { turn_duration, usage, request_count, prefetch_rate, .. } = sample.measurements;
+        let Measurements { timer_lateness, turn_duration, usage, request_count, prefetch_rate, .. } =
+            sample.measurements;
         let is_hot = usage.utilization > MIN_HOT_UTILIZATION && request_count > HOT_REQUEST_FACTOR * self.request_count;
-        if is_hot && !is_degraded {
-            return None;
-        }
+        // The balancer relieves a hot node, but does not help with a round trip that its queue cannot explain.
+        let is_exempt = is_hot && !is_degraded;
         let is_fast = usage.capacity >= MIN_CAPACITY_FRACTION * self.capacity;
         let own_turn_duration = if is_fast { turn_duration.tail } else { Duration::ZERO };
         let mut queueing_delay = own_turn_duration.max(self.turn_duration) * QUEUEING_TURN_COUNT;
         if prefetch_rate.max(self.prefetch_rate) > COLD_PREFETCH_RATE {
             queueing_delay = queueing_delay.max(COLD_READ_MARGIN);
         }
-        let delays = MARGINS.into_iter().zip(self.delays).map(|((cause, margin), median)| {
+        if is_exempt {
+            queueing_delay = queueing_delay.max(timer_lateness.tail * HOT_LATENESS_FACTOR).max(MIN_HOT_MARGIN);
+        }
+        let causes = MARGINS.into_iter().zip(self.delays);
+        let causes = causes.filter(|((cause, _), _)| !is_exempt || *cause == Degradation::Network);
+        let delays = causes.map(|((cause, margin), median)| {
             let margin = if is_degraded { margin / 2 } else { margin }.max(queueing_delay);
             let compare =
                 |delay: Duration, reference: Duration| delay.div_duration_f64(reference * OUTLIER_FACTOR + margin);
