@@ -3,7 +3,7 @@
 ## Problem
 
 A new table that gets 250,000 writes/s, or a hash key that gets half of them, must be served within 10 s. [Entry 864](864-spreading-by-demand.md) ended with 7.9% of the writes failing in second 10, and with the advice to shorten a round.
-On the commit at which this work began, the same simulation was far worse: the table never left its first group, and 99% failed in every second.
+On the commit at which this work began, the same simulation was far worse: the table never left its first group, and nearly all writes failed for the whole 12 s.
 
 ## What bounded the rounds
 
@@ -23,7 +23,17 @@ Reports, splits, stale routes and the creation of groups bounded nothing.
 
 ## Results
 
-On 300 nodes, the first four changes ended the failures of a new table in second 7 instead of 10.
+Each row is one run on 1,000 simulated nodes, and gives the share of the full rate that failed. The builds also differ in other changes, which shift every timing.
+
+| New table | Second 6 | 8 | 9 | 10 | 11 |
+| --- | --- | --- | --- | --- | --- |
+| The first three changes, and an early form of the fourth | 79% | 41% | 32% | Not run | |
+| With wide plans, and no narrow plan for their destinations for 5 s | 29% | 0.5% | 0.4% | 0.3% | Not run |
+| With the wait of 2 s instead, and suspensions at ten times the mean for every narrow plan | 38% | 28% | Not run | | |
+| **The destinations of a wide plan suspend at five times again** | 38% | 4.1% | 1.9% | 0.15% | 0.12% |
+
+The viral key ran on the build of the fourth row. Of its 125,000 writes/s, 4.6% failed in second 8, and then 1.0%, 0.13%, 0.32%, 0.12% and 0.06%. **Both still miss the target of 0.1% after 10 s, narrowly.**
+The remaining failures were not traced on the last build. The new table keeps the median node over 90% busy. On 300 nodes, the build of the second row cut the failed writes from 190,000 to 94,000.
 
 ## Options that were not built
 
