@@ -16,7 +16,7 @@ One machine cannot answer these, because its nodes share one page cache, one dis
 scripts/load-test ... --machine-count 24 --players 40000 --small-leaf-size 64MB --fill-warm-rate 2500 --fill-concurrency 24 --phases fill,hold,verify
 ```
 
-Each fill of 147 GB ended by itself, and all 72 million items were verified. A mistake weakens these figures: the 320-350 cores of [entry 951](951-the-recommended-cluster.md) ran meanwhile, probably on the same hosts.
+Both fills of 147 GB ended by itself, and all 72 million items were verified. A mistake weakens these figures: the 320-350 cores of [entry 951](951-the-recommended-cluster.md) ran meanwhile, probably on the same hosts.
 That was for a third of the first fill, and for everything after the second.
 
 | | 25ba8a6a, with 16 batches in flight | 0b039d3f, with 24 |
@@ -48,6 +48,8 @@ Commit 6501cad5 ran with `--compression always`, and its first 13 minutes were b
 Postponing refused batches had a cost that was overlooked. Six generators were left with only one slow group's batches, had none acknowledged for 30 s, and ended. A fill continues from its oldest unacknowledged batch, which for one of them was at 13%.
 The other 18 had finished after 1,518 s. The load test now allows 240 s without progress. It also takes over a lost machine's share once its claim has expired; before, it waited for a pause in the completions, which 1,000 machines would not have.
 **Neither change has run on separate machines**, and a fill that does restart still repeats most of its share. Storing the postponed batches in the checkpoint would fix that.
+
+**That fill is not verified.** All nodes were killed and restarted, and the verification was stopped after 450 s, for lack of time, so it made under 6,700 items/s. One group still refused single writes for its backlog a minute after the restart.
 
 So 6 TB on 1,000 machines needs 20-33 minutes for its fill at best, and can fill the fullest disks. 4 TB leaves room in both.
 
