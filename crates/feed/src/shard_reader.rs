@@ -10,9 +10,16 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{
     FeedRecord, Page, StreamBlock, StreamEntry, StreamPosition, StreamRecord, StreamSeries, Timestamp, Watermarks,
+    encode,
 };
 use futures_util::future::join;
 use std::{ops::Range, time::Duration};
+
+/// A page continues with the next block while its blocks have fewer bytes than this before compression. A full block has
+/// more, so that a reader's pages stay aligned with full blocks and fetch each once.
+const MIN_ARCHIVE_PAGE_BYTES: usize = 16 << 10;
+/// Limits the sequential requests of a page.
+const MAX_PAGE_BLOCK_COUNT: usize = 16;
 
 /// Where a reader of a shard is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,6 +106,33 @@ impl<C: FeedClient> ShardReader<'_, C> {
         }
     }
 
+    /// Returns up to `max_count` records above `position`, from `first_block` and the blocks that follow it.
+    async fn read_blocks(
+        &self,
+        first_block: &StreamBlock,
+        position: StreamPosition,
+        max_count: usize,
+        source: &impl PageSource,
+    ) -> StreamResult<Vec<StreamRecord>> {
+        let mut records = self.read_block(first_block, source).await?;
+        let (mut last, mut size_bytes) = (first_block.last, encode(&records).len());
+        records.retain(|record| record.origin.get_position() > position);
+        for _ in 1..MAX_PAGE_BLOCK_COUNT {
+            if records.len() >= max_count || size_bytes >= MIN_ARCHIVE_PAGE_BYTES {
+                break;
+            }
+            // An error ends the page. The next page starts at that block, and reports the error if it persists.
+            let Ok(Some(block)) = self.find_block(last).await else { break };
+            let Ok(block_records) = self.read_block(&block, source).await else { break };
+            size_bytes += encode(&block_records).len();
+            // Blocks overlap if two nodes have moved the same records.
+            records.extend(block_records.into_iter().filter(|record| record.origin.get_position() > last));
+            last = block.last;
+        }
+        records.truncate(max_count);
+        Ok(records)
+    }
+
     /// Returns up to `max_count` records above `position`. Unless more may follow, it also returns the watermarks that
     /// they reach.
     async fn read_records<S: PageSource>(
@@ -126,8 +160,7 @@ impl<C: FeedClient> ShardReader<'_, C> {
                 }
             }
         };
-        let records = self.read_block(&block, source).await?.into_iter();
-        Ok((records.filter(|record| record.origin.get_position() > position).take(max_count).collect(), None))
+        Ok((self.read_blocks(&block, position, max_count, source).await?, None))
     }
 
     /// Returns the cursor for the first page.
@@ -180,5 +213,127 @@ impl<C: FeedClient> ShardReader<'_, C> {
             self.feed.get_end_sequence().is_some_and(|end| position >= StreamPosition::from_sequence_end(end));
         let next_cursor = ShardCursor { position, resolved: resolved.max(cursor.resolved), min_unix_ms };
         Ok(ShardPage { records, next_cursor: (!has_ended).then_some(next_cursor) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archive::objects::ObjectBuilder;
+    use coppicedb_model::{Item, Key, TableId};
+    use coppicedb_protocol::{
+        ChangeOrigin, ClientError, ClientRequest, ClientResponse, ClientResult, FeedBarrier, FeedDefinition,
+        FeedSchema, GroupId, StreamEvent,
+    };
+    use futures_util::FutureExt;
+    use std::{collections::BTreeMap, ops::RangeInclusive};
+
+    const FEED_ID: TableId = TableId(7);
+
+    /// Shard 0 of a stream whose records are all in the archive.
+    #[derive(Default)]
+    struct ArchivedShard {
+        items: BTreeMap<Key, Item>,
+        objects: BTreeMap<String, Bytes>,
+    }
+
+    fn create_record(sequence: u64) -> StreamRecord {
+        let (sequence, timestamp) = (Timestamp(sequence), Timestamp(sequence));
+        let origin =
+            ChangeOrigin { group_id: GroupId(1), sequence, timestamp, attempt: None, unix_ms: 0, is_expiry: false };
+        // The reader does not interpret the keys or the schema.
+        let keys = StreamEntry::Horizon(sequence).to_value().to_item();
+        StreamRecord { origin, event: StreamEvent::Insert, keys, old_image: None, new_image: None }
+    }
+
+    impl ArchivedShard {
+        /// Stores an object with one block, and returns its name.
+        fn add_block(&mut self, sequences: RangeInclusive<u64>) -> String {
+            let mut builder = ObjectBuilder::new(create_record(sequences.start() - 1).origin.get_position());
+            builder.add_block(&Vec::from_iter(sequences.map(create_record)));
+            let last = builder.last;
+            let (name, content, mut blocks) = builder.finish_object("shard");
+            self.objects.insert(name.clone(), content);
+            let block_key = StreamSeries::Blocks(0).build_key(FEED_ID, last);
+            self.items.insert(block_key, StreamEntry::Block(blocks.remove(0)).to_value().to_item());
+            let header_key = StreamSeries::Shard(0).build_key(FEED_ID, StreamPosition(0));
+            self.items.insert(header_key, StreamEntry::Header(last).to_value().to_item());
+            name
+        }
+
+        /// Returns the sequences of the page that follows the sequence `after`.
+        fn read_sequences(&self, after: u64, max_count: usize) -> StreamResult<Vec<u64>> {
+            let schema = FeedSchema::Index(coppicedb_model::IndexSchema {
+                hash_attributes: Vec::new(),
+                sort_attributes: Vec::new(),
+                projection: coppicedb_model::IndexProjection::All,
+            });
+            let feed = FeedRecord {
+                id: FEED_ID,
+                definition: FeedDefinition { table_id: TableId(1), name: String::new(), schema, parent_id: None },
+                start: FeedBarrier { feed_version: 1, sequence: Some(Timestamp(0)) },
+                end: None,
+                unfilled_ranges: Vec::new(),
+                retention_seconds: 60,
+                source_group_id: GroupId(1),
+            };
+            let cursor = ShardCursor { position: create_record(after).origin.get_position(), ..Default::default() };
+            let reader = ShardReader { client: self, feed: &feed, shard_index: 0 };
+            let page = reader.read_page(cursor, max_count, self).now_or_never().unwrap()?;
+            assert_eq!(page.next_cursor.unwrap().position, page.records.last().unwrap().origin.get_position());
+            Ok(page.records.iter().map(|record| record.origin.sequence.0).collect())
+        }
+    }
+
+    impl FeedClient for ArchivedShard {
+        async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+            match request {
+                ClientRequest::Read(keys, _) => Ok(ClientResponse::Items([self.items.get(&keys[0]).cloned()].into())),
+                ClientRequest::Query(scan, _) => {
+                    let items = self.items.range(scan.range.start..scan.range.end).map(|(_, item)| item.clone());
+                    Ok(ClientResponse::Page(Page { items: items.take(1).collect(), is_limit_reached: true }))
+                }
+                _ => Err(ClientError::Unknown("the archive is read without watermarks".into())),
+            }
+        }
+    }
+
+    impl PageSource for ArchivedShard {
+        type Error = StreamError;
+
+        async fn query_range(&self, range: KeyRange, _: usize) -> StreamResult<Page> {
+            panic!("range={range:?} of the cluster's records was scanned")
+        }
+
+        fn has_archive(&self) -> bool {
+            true
+        }
+
+        async fn read_object(&self, name: &str, _: Range<u64>) -> Result<Bytes, String> {
+            self.objects.get(name).cloned().ok_or_else(|| "missing".into())
+        }
+    }
+
+    #[test]
+    fn test_page_joins_small_blocks_up_to_its_limits() {
+        let mut shard = ArchivedShard::default();
+        for sequences in (1..=20).map(|sequence| sequence..=sequence).chain([19..=23, 24..=1_023, 1_024..=1_025]) {
+            shard.add_block(sequences);
+        }
+        assert_eq!(shard.read_sequences(0, 100), Ok(Vec::from_iter(1..=MAX_PAGE_BLOCK_COUNT as u64)));
+        assert_eq!(shard.read_sequences(17, 5), Ok(Vec::from_iter(18..=22)), "overlapping blocks");
+        assert_eq!(shard.read_sequences(1_021, 100), Ok(vec![1_022, 1_023]), "a full block ends the page");
+        assert_eq!(shard.read_sequences(1_023, 100), Ok(vec![1_024, 1_025]));
+    }
+
+    #[test]
+    fn test_page_ends_before_an_unreadable_or_expired_block() {
+        let mut shard = ArchivedShard::default();
+        let names = [1, 2, 3, 4, 5, 7].map(|sequence| shard.add_block(sequence..=sequence));
+        shard.objects.remove(&names[2]);
+        assert_eq!(shard.read_sequences(0, 100), Ok(vec![1, 2]));
+        assert_eq!(shard.read_sequences(2, 100), Err(StreamError::Archive("missing".into())));
+        assert_eq!(shard.read_sequences(3, 100), Ok(vec![4, 5]));
+        assert_eq!(shard.read_sequences(5, 100), Err(StreamError::Trimmed));
     }
 }
