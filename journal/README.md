@@ -321,6 +321,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [972](decisions/972-independent-test-of-streams-and-upgrades.md) An independent test of streams and rolling upgrades
 - [980](decisions/980-rolling-upgrades.md) Rolling upgrades: the format version spreads with the frames
 - [962](decisions/962-cost-of-a-stream.md) The cost of a stream
+- [941](decisions/941-bulk-jobs-in-short-steps.md) Bulk jobs in short steps
 
 ## Bugs
 
@@ -624,3 +625,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [491](bugs/7491-other-files-cause-snapshots.md) other programs' files on a volume made a returning zone need snapshots
 - [500](bugs/7500-socket-of-unknown-age-accepts-an-expired-write.md) A write that waited in the accept queue applied after its deadline, if the kernel reported no socket age
 - [501](bugs/7501-child-shard-expires-beside-its-parent.md) A consumer skips the expired records of a child shard
+- [486](bugs/7486-distant-hot-node-is-never-degraded.md) a distant node kept its groups once it was hot
+- [495](bugs/7495-archived-backlog-drains-one-block-per-page.md) A backlog in the stream archive drains at one block per page
