@@ -35,7 +35,7 @@
 
 ## Time to live
 
-| Old tests | At 25ba8a6a |
+| Old tests | Now |
 | --- | --- |
 | Only expired items; an update after the scan; a stale map | `only_expired_items_are_deleted`, `nothing_is_deleted_without_a_current_permit_and_map`, and the simulator's `every_expired_item_is_deleted_and_no_renewed_one` |
 | A clock that is ahead, or behind | `one_wrong_clock_neither_deletes_a_live_item_nor_delays_a_deletion` |
@@ -43,5 +43,17 @@
 | A hash key that grows faster than the scan | `leaf_that_grows_faster_than_its_scan_stops_no_other_deletion` |
 | Restarts within a pass | `elections_within_each_pass_leave_no_expired_item` |
 | Four tests of hash ranges and their wrap-around | Nodes no longer share hash ranges. `items_expire_across_splits_migrations_and_elections` covers changes of ownership. |
-| No deletion after disabling has returned | Only its two halves were tested, each alone. |
-| A pause under overload; three tests of unavailable groups; two of many tables | **No successor** |
+| No deletion after disabling has returned | At 25ba8a6a only its two halves were tested. 9a94f909 added `leader_that_misses_the_disabling_…` and `disabling_time_to_live_returns_after_its_last_deletion`. |
+| A pause under overload; three tests of unavailable groups; two of many tables | They had no successor until 9a94f909: `saturated_storage_pauses_the_deletions`, `group_without_a_quorum_delays_the_expiry_of_its_own_items_only` and `many_small_tables_neither_slow_…`. |
+
+## Later changes, up to 2f9a6b4e
+
+| Change | As strict as before? |
+| --- | --- |
+| [RocksDB's tests on the native store](910-tests-of-rocksdb-on-the-native-store.md) | Yes, with two exceptions. `failed_call_of_a_merge_…` overwrites with unchanged values, so it cannot tell an older version from the current one. `scan_beyond_the_last_key_…` cannot fail on this store, which keeps that metadata in memory. |
+| [Snapshots as files](920-snapshots-as-files.md) | Two tests of resuming were deleted with that behaviour: a copy now starts again after the loss of its source or a restart of its receiver. `file_copies.rs` injects the same faults. One test has 12 times the data and the same assertion, one planted bug was replaced, and the bound of a message's size is tighter. |
+| Streams | Yes. Two tests no longer expect streams to be refused, and the simulator reads with the shipped reader. |
+| [Five replicas of the controller](943-five-replicas-of-the-controller.md) | Yes for groups of three. For a group of five, the simulator requires three failure domains and not five; a test of the planner requires five machines. |
+| The bound of `last_machine_of_a_zone_…` | It now follows the measured amplification, in place of a fixed 33 to 77%. It repeats the planner's formula, but the independent check of 15% free space remains. |
+| The rates in `pacing.rs` | Yes. It expects the [new rates](901-even-merges.md) exactly. |
+| `frame_version.rs`, `control_plane.rs`, `transport.rs`, `test_boto3_streams.py` | Yes. Only calls, imports and the choice of the stopped majority changed, and the first is stricter. |

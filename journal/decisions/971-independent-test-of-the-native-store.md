@@ -4,7 +4,7 @@
 
 **Method.** The code was read for a broken assumption, and faults were aimed at separate processes on loopback. The clients kept the acknowledged version of every item, and checked each Query, BatchGetItem and TransactGetItems against it.
 They overwrote and deleted runs of up to 750 neighbouring items of 10 bytes to 150 KB, some with sort keys of 900 bytes, so that merges dropped tombstones and scans wrote range deletions. Half of the values were compressible.
-Each shard had 256 MB of memory, and most volumes were small enough to give bases of under 15 MB. The commits were 25ba8a6a to 37c24a64.
+Each shard had 256 MB of memory, and most volumes were small enough to give bases of under 15 MB. The commits were 25ba8a6a to d6100273.
 
 **Result.** No run lost an acknowledged write or gave a wrong answer.
 
@@ -12,6 +12,8 @@ Each shard had 256 MB of memory, and most volumes were small enough to give base
 | --- | --- | --- |
 | Three nodes, 4 minutes | Kills; full volumes, also across starts; flipped, zeroed, truncated, swapped and removed table and key files; kills during their repair; one to four manifest files destroyed; copies by hard links; deleted tables | `check-replicas` after each damage |
 | Three nodes with direct I/O | `ENOSPC` in some syncs and truncations, `EMFILE` in some opens, kills and damage | A failed sync of the log stops the node, as it should. |
+| Three nodes | `ENOSPC` in renames, and `EIO` in reads and syncs | |
+| Three nodes with direct I/O, whose [shards submit the reads](900-cold-reads-on-the-shard-thread.md), and mostly reads of 1 to 10 keys | Every third `io_submit` fails or is delayed by 300 ms; kills, damage and deleted tables | `check-replicas` after each damage |
 | One node of two shards, so that no peer hides an error | Kills and full volumes | |
 | Three nodes whose clients fill the volumes, three times | A restart while full, and then DeleteTable | Writes succeed again after about 2 s. Deletions of single items are refused on a full disk, like all writes. |
 | Snapshots as files, to an empty node or an empty store | Either end or all nodes killed, the source paused, either end damaged or full | `check-replicas` after each copy |
@@ -19,6 +21,8 @@ Each shard had 256 MB of memory, and most volumes were small enough to give base
 | The same, with damaged old or new files | 16 combinations, half of them in an interrupted conversion that had freed old files | Reads may fail. Each case read for only 3 s, and so checked a part of the items. |
 | Conversion of three nodes that were killed under load, with transactions in doubt, migrations and a running backup | One node was catching up, was repairing damage, or had damaged tables. Two were killed six times in their first starts, while the third served. | `check-replicas`, and a restore of the continued backup |
 | Salvage of one damaged node, 7 times for each engine | As in the first row | No item is wrong, and none is missing unless `--allow-missing-ranges` was needed. |
+
+After RocksDB's removal, the tests of snapshots and of salvage were repeated, and the conversion of a cluster with a node under repair or with an old partial snapshot. The first row was repeated in part once small table files were reused. All passed.
 
 **Not tested.** Real power loss: a killed process keeps its page cache, so the order of the syncs was only read. Unreadable sectors, and stores of over 550 MB.
 
