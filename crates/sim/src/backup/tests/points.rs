@@ -214,15 +214,22 @@ fn has_data_quorum(simulation: &Simulation, map: &ClusterMap, machines: &[Machin
     map.iterate_active_data_groups().any(|group| group.members.iter().filter(is_included).count() > 1)
 }
 
-/// Stops the controller's followers for 12 s, and creates a table from `delay_seconds` into that outage on. If
-/// `restarted_count` is 1, the earlier leader's log survives.
-fn check_creation_during_controller_outage(delay_seconds: u64, restarted_count: usize) {
+/// Stops the controller's followers for 12 s, and creates a table from `delay_seconds` into that outage on. Unless
+/// `restarts_all` is set, the quorum needs the earlier leader, so its log survives.
+fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: bool) {
     let use_nine_machines = |profile: &mut Profile| profile.machine_count = 9;
     run_test_with_profile(TEST_TIMEOUT, use_nine_machines, async move |check| {
         let simulation = &check.simulation;
         let map = simulation.get_map().context("a node is down")?;
         let members = map.groups[&GroupId::CONTROLLER].members.iter();
-        let machines: Vec<_> = members.filter_map(|&id| simulation.get_world().find_machine(id)).collect();
+        let mut machines: Vec<_> = members.filter_map(|&id| simulation.get_world().find_machine(id)).collect();
+        let restarted_count = if restarts_all { machines.len() - 1 } else { machines.len() / 2 };
+        // The backup needs a quorum in every data group, so the members that stay down must not form one.
+        for _ in 1..machines.len() {
+            if has_data_quorum(simulation, &map, &machines[1 + restarted_count..]) {
+                machines[1..].rotate_left(1);
+            }
+        }
         machines[1..].iter().for_each(|&index| simulation.get_world().stop_process(index, Termination::Crash));
         let create_table = async |index| {
             simulation.sleep_for(Duration::from_secs(delay_seconds) + Duration::from_millis(30) * index).await;
@@ -258,15 +265,15 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarted_count: 
 
 #[test]
 fn test_table_that_is_created_at_the_end_of_a_controller_outage_leaves_no_gap() {
-    for (delay_seconds, restarted_count) in [(3, 1), (3, 2), (8, 2), (10, 1), (10, 2)] {
-        check_creation_during_controller_outage(delay_seconds, restarted_count);
+    for (delay_seconds, restarts_all) in [(3, false), (3, true), (8, true), (10, false), (10, true)] {
+        check_creation_during_controller_outage(delay_seconds, restarts_all);
     }
 }
 
 #[test]
 #[should_panic(expected = "known issue 236")]
 fn test_table_whose_creation_is_logged_at_the_start_of_a_controller_outage_leaves_no_gap() {
-    check_creation_during_controller_outage(0, 1);
+    check_creation_during_controller_outage(0, false);
 }
 
 #[test]
