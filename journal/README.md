@@ -322,6 +322,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [980](decisions/980-rolling-upgrades.md) Rolling upgrades: the format version spreads with the frames
 - [962](decisions/962-cost-of-a-stream.md) The cost of a stream
 - [941](decisions/941-bulk-jobs-in-short-steps.md) Bulk jobs in short steps
+- [973](decisions/973-the-promises-under-load.md) The promises of 0.2.0 under load and faults
 
 ## Bugs
 
@@ -627,3 +628,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [501](bugs/7501-child-shard-expires-beside-its-parent.md) A consumer skips the expired records of a child shard
 - [486](bugs/7486-distant-hot-node-is-never-degraded.md) a distant node kept its groups once it was hot
 - [495](bugs/7495-archived-backlog-drains-one-block-per-page.md) A backlog in the stream archive drains at one block per page
+- [496](bugs/7496-archived-backlog-exceeds-the-feed-check.md) an archived backlog exceeded the timeout of the simulator's feed check
+- [497](bugs/7497-repair-yields-for-ever.md) a repair of lost ranges yielded to the foreground for ever

@@ -19,6 +19,9 @@ use crate::message::{Body, RangeContents, RepairChunk, RepairRequest};
 const MAX_RANGE_COUNT: usize = 256;
 /// The timeout of a request is one election timeout, and doubles up to this many times while chunks arrive too late.
 const MAX_TIMEOUT_EXPONENT: u32 = 3;
+/// A repair yields to a storage that is near its backlog for this many election timeouts in all. It then waits only
+/// while writes are refused too, or else the records that those append could grow faster than it copies them.
+const MAX_YIELD_TIMEOUT_COUNT: u32 = 20;
 
 #[derive(Default)]
 enum Phase {
@@ -42,6 +45,8 @@ pub(super) struct RepairReceiver {
     timeout_exponent: u32,
     /// The sender of the last chunk had every key.
     has_intact_source: bool,
+    /// The ticks at which a request was waiting for the storage.
+    yield_tick_count: u32,
 }
 
 impl super::Replica {
@@ -86,7 +91,16 @@ impl RepairReceiver {
                 self.phase = Phase::Idle;
             }
             Phase::Backoff => self.phase = Phase::Idle,
+            Phase::Idle if self.has_intact_source && context.storage.is_near_backlog() => self.yield_tick_count += 1,
             Phase::Idle | Phase::Received(_) => {}
+        }
+    }
+
+    fn must_wait_for_storage(&self, context: &Context) -> bool {
+        if self.yield_tick_count < MAX_YIELD_TIMEOUT_COUNT * context.election_ticks {
+            context.storage.is_near_backlog()
+        } else {
+            context.storage.get_health().is_backlogged
         }
     }
 
@@ -121,7 +135,7 @@ impl RepairReceiver {
     }
 
     pub fn request_chunk(&mut self, core: &Core, context: &mut Context) {
-        if core.is_intact() || !matches!(self.phase, Phase::Idle) || context.storage.is_near_backlog() {
+        if core.is_intact() || !matches!(self.phase, Phase::Idle) || self.must_wait_for_storage(context) {
             return;
         }
         // The reserve of a full disk is for the log, unless the group may need this replica to serve.
