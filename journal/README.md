@@ -323,6 +323,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [962](decisions/962-cost-of-a-stream.md) The cost of a stream
 - [941](decisions/941-bulk-jobs-in-short-steps.md) Bulk jobs in short steps
 - [973](decisions/973-the-promises-under-load.md) The promises of 0.2.0 under load and faults
+- [903](decisions/903-the-rate-in-limit-beyond-memory.md) The rate in limit beyond memory, against 7d50ad21
 
 ## Bugs
 

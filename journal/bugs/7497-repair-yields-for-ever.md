@@ -13,4 +13,6 @@ The first guess was the group's 112 unfinished migrations. A log line for each i
 | Let a write remove its key from the lost ranges | It fragments the ranges, and the gaps between the keys still have to be copied. |
 | **Yield for 20 election timeouts in all, and then only while writes are refused too** | Chosen. The seed's replica is complete after 25 s. |
 
+**What remains.** The ticks count only once an intact replica has sent a chunk. Before that, and while every source is damaged too, a repair still yields without a bound.
+
 **Test.** Seed 1370, which fails without the fix. There is no directed test yet.
