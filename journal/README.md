@@ -195,6 +195,10 @@ the commit at which it was written, and a later one on the same subject can repl
 - [471](decisions/471-an-unattended-load-test.md) An unattended load test
 - [472](decisions/472-new-keys.md) Sort keys that are never reused
 - [476](decisions/476-a-thousand-machines.md) Purlane's peak on 1,000 machines
+- [1000](decisions/1000-where-the-time-goes.md) Where the time goes on 24 machines
+- [1001](decisions/1001-a-million-writes.md) A million item writes a second
+- [1002](decisions/1002-terabytes-on-a-thousand-machines.md) Three terabytes on 500 machines
+- [1003](decisions/1003-indexes-and-streams-on-many-machines.md) Indexes and streams on many machines
 
 ## Simulator and tests
 
@@ -324,6 +328,25 @@ the commit at which it was written, and a later one on the same subject can repl
 - [941](decisions/941-bulk-jobs-in-short-steps.md) Bulk jobs in short steps
 - [973](decisions/973-the-promises-under-load.md) The promises of 0.2.0 under load and faults
 - [903](decisions/903-the-rate-in-limit-beyond-memory.md) The rate in limit beyond memory, against 7d50ad21
+- [1010](decisions/1010-a-fill-with-a-deadline.md) A fill with a deadline
+- [1011](decisions/1011-bulk-writes-wait-for-followers.md) Bulk writes wait for followers
+- [1012](decisions/1012-viral-ranges-beside-cold-leaves.md) Viral ranges beside cold leaves
+- [1013](decisions/1013-one-pass-over-older-records.md) One pass over older retry records
+- [1014](decisions/1014-the-cost-of-a-bulk-write.md) The cost of a bulk write, and what else stands in the way
+- [1020](decisions/1020-where-the-time-goes-beyond-memory.md) Where the time goes beyond memory
+- [1021](decisions/1021-the-priority-of-merges.md) The priority of merges
+- [1022](decisions/1022-the-final-rate-beyond-memory.md) The final rate beyond memory
+- [1030](decisions/1030-cold-scans.md) Cold Queries and Scans
+- [1031](decisions/1031-the-stages-of-a-request.md) The stages of a request, and what is left to remove
+- [1050](decisions/1050-the-promises-beyond-memory.md) The promises of the final code, beyond memory and under power loss
+- [1051](decisions/1051-audit-of-the-safety-work.md) An audit of the known ways to lose data
+- [1060](decisions/1060-simulator-build.md) A faster build of the simulator
+- [1080](decisions/1080-the-last-campaign.md) The last campaign of 0.2.0
+- [1070](decisions/1070-following-the-guide.md) Following the guide as a newcomer
+- [1071](decisions/1071-indexes-and-streams-beyond-memory.md) Indexes and streams beyond memory
+- [1040](decisions/1040-restoring-huge-pages.md) Restoring huge pages after a burst
+- [1041](decisions/1041-bulk-work-measured.md) Where the time of bulk work goes
+- [1042](decisions/1042-fleet-targets-on-the-native-store.md) The targets for splits, outages and copies on the native store
 
 ## Bugs
 
@@ -630,4 +653,19 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [486](bugs/7486-distant-hot-node-is-never-degraded.md) a distant node kept its groups once it was hot
 - [495](bugs/7495-archived-backlog-drains-one-block-per-page.md) A backlog in the stream archive drains at one block per page
 - [496](bugs/7496-archived-backlog-exceeds-the-feed-check.md) an archived backlog exceeded the timeout of the simulator's feed check
+- [510](bugs/7510-leadership-returns-to-a-saturated-node.md) Leadership keeps returning to a saturated node
+- [511](bugs/7511-fill-with-a-stream-stalls.md) A bulk fill of tables with a new stream stalls on 100 machines
+- [520](bugs/7520-empty-groups-return-to-a-full-node.md) The planner moved empty groups back to a node with a full disk
+- [540](bugs/7540-clients-collect-on-a-saturated-node.md) Clients in rotation collect on a node whose network is saturated
+- [570](bugs/7570-shrinking-controller-leaves-a-zone.md) a controller that shrank from five replicas to three left one of its zones
+- [571](bugs/7571-five-restores-exceed-their-phase.md) five restores of one seed exceeded the timeout of their phase (open)
 - [497](bugs/7497-repair-yields-for-ever.md) a repair of lost ranges yielded to the foreground for ever
+- [560](bugs/7560-index-entries-exceed-the-memory.md) Large writes to a table with many indexes exceed the memory
+- [580](bugs/7580-chart-mangles-zone-names.md) The Helm chart mangles numeric and capitalized zones
+- [581](bugs/7581-index-stays-in-one-group.md) A new index stays in one group
+- [590](bugs/7590-bit-search-delays-a-start.md) The search for a flipped bit delayed a start beyond a test's timeout
+- [591](bugs/7591-quick-refusals-starve-a-fill.md) Quick refusals starved the new batches of a fill
+- [592](bugs/7592-removal-misses-the-shards-of-an-erased-node.md) Groups wait for the shards of a removed node (open)
+- [593](bugs/7593-power-loss-during-formation.md) A power loss in a cluster's first seconds leaves the controller waiting (open)
+- [594](bugs/7594-trusted-disk-of-a-former-member.md) The trusted disk of a former member removes a healthy voter (open)
+- [595 to 598](bugs/7595-four-untraced-seeds.md) Four seeds that were not traced (open)

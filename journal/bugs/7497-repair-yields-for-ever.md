@@ -13,6 +13,16 @@ The first guess was the group's 112 unfinished migrations. A log line for each i
 | Let a write remove its key from the lost ranges | It fragments the ranges, and the gaps between the keys still have to be copied. |
 | **Yield for 20 election timeouts in all, and then only while writes are refused too** | Chosen. The seed's replica is complete after 25 s. |
 
-**What remains.** The ticks count only once an intact replica has sent a chunk. Before that, and while every source is damaged too, a repair still yields without a bound.
+**The first fix was incomplete.** Its ticks counted only once an intact replica had sent a chunk, so a repair that began near the backlog never requested one.
+If every replica was damaged, the group then did not serve. A repair also stopped for as long as writes were refused.
 
-**Test.** Seed 1370, which fails without the fix. There is no directed test yet.
+| Job | Rule now |
+| --- | --- |
+| A repair that its group may need, because no intact source or no other leader is known | It does not yield to a storage that is only near its backlog |
+| Any repair | It requests a chunk in each election timeout, unless the write buffer is at its limit |
+| Batch writes, which a process near its backlog refused without a bound | Each shard still admits 256 KB/s |
+
+The other jobs were read for the same fault. Snapshots, catch-up and cold scans have a minimum rate. Migrations, restores, backfills and expiry stop only while clients' writes are refused too.
+
+**Tests.** Seed 1370, three tests in `crates/replica/tests/cluster/repair.rs`, and `test_batch_writes_keep_a_minimum_rate_while_their_leader_stays_near_its_backlog`.
+Without the fix, no repair ended in 120 s and no batch write succeeded.

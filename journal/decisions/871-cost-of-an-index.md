@@ -8,7 +8,7 @@ The design expected a keys-only global index to keep 85% of the rate of `purlane
 
 Three nodes of two threads ran on six cores, and the generator on four others. Each configuration got a new cluster with 600 players, and the configurations alternated three times.
 Compilers and the full test suite kept the load average of the 32 cores between 80 and 160, so even the runs without an index missed the latency limits. The closed-loop peak and the CPU time
-therefore stand in for the rate in limit. [performance.md](../../docs/reference/performance.md#secondary-indexes) has every run.
+therefore stand in for the rate in limit.
 
 ## Results
 
@@ -25,3 +25,14 @@ therefore stand in for the rate in limit. [performance.md](../../docs/reference/
 - Waking the delivery when a local read waits, instead of at the next 10 ms.
 - Stopping the rounds while no group has captured a change.
 - Comparing a table without an index with the commit before feeds. Its added work is a few tests of an empty map for each write, and was not measured.
+
+## The runs
+
+| Measure | No index | Global, keys only | Global, all attributes | Local, keys only |
+| --- | --- | --- | --- | --- |
+| Closed-loop peak, as a share of that without an index | 19,000-25,000 item writes/s | 87%, 89%, 87% | **65%**, 92%, 83% | |
+| CPU for an item write at the peak, in us | 158, 169, 189 | 169, 188, 209 | 231, 196, 242 | 172, 207 |
+| PutItem p50 at 6,000 item writes/s, in ms | 2.4, 1.4, 1.8 | **2.8**, 1.4, 1.3 | **4.6**, **2.3**, **2.2** | 1.5, 3.3 |
+| Highest of about 80 samples of the lag at that rate, in ms | | 32, 22, 36 | **67**, **367**, 33 | **56**, 32 |
+| Consistent Query at that rate, p50 / p99 in ms | | 75 / **256**, 47 / **167**, 59 / 123 | 55 / **155**, 52 / **397**, 61 / 137 | 15 / **40**, 13 / **51** |
+| Backfill of 220 MB on an idle cluster, in MB/s for each node | | **20**, **18** | **14**, **12** | |

@@ -33,7 +33,7 @@ Sets of three servers with six clients served 58,900 and 47,500 item writes/s, a
 ## Clients without a gateway of their own
 
 Each request then costs its own packets, five to eight in all. Clients rotate over the nodes, so their connections collect on the slowest one.
-The closed loop served 19,000 and 43,000 item writes/s, against 44,000 without trunks and 48,000 with 7d50ad21. GetItem p99 was 5.8, 1.8, 1.1 and 0.4 s. The worse tail of the new builds is not explained.
+The closed loop served 19,000 and 43,000 item writes/s, against 44,000 without trunks and 48,000 with 7d50ad21. GetItem p99 was 5.8, 1.8, 1.1 and 0.4 s. The generator of 7d50ad21 skips busy nodes, which explains the difference ([bug 540](../bugs/7540-clients-collect-on-a-saturated-node.md)).
 Three machines served 11,000, and 9,600 with 7d50ad21. Offering the whole rate this way delayed packets by up to 32 s, and **failed its verification**, through an assumption of the generator ([bug 490](../bugs/7490-abandoned-request-arrives-late.md)).
 
 ## Why a million writes/s were not tried

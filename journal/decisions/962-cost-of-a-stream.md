@@ -8,7 +8,6 @@ The design expected a stream with both images to keep 55% of the rate of `purlan
 
 `scripts/measure/streams.py` ran three nodes of two threads on six cores, and the generator on four others. Each configuration got a new cluster, and they alternated three times.
 The full test suite kept the load average of the 32 cores between 100 and 200, so even the runs without a stream missed the latency limits, and one run with both images was faster than its control.
-[performance.md](../../docs/reference/performance.md#streams) has every run.
 
 ## Results
 
@@ -28,3 +27,11 @@ The full test suite kept the load average of the 32 cores between 100 and 200, s
 
 The simulator caught each of the nine planted bugs of streams that have no test of their own, within the first 19 seeds.
 It did not catch a barrier that ignores intents in four minutes of seeds, so that bug names a unit test.
+
+## The runs
+
+| Measure | No stream | Keys only | Both images |
+| --- | --- | --- | --- |
+| Closed-loop peak, as a share of that without a stream | 14,100, 15,700, 19,400 item writes/s | 100%, 83%, 69% | 141%, 62%, 62% |
+| CPU for an item write at the peak, in us | 193, 207, 200 | 213, 237, 227 | 214, 300, 296 |
+| From the commit to a consumer at 6,000 item writes/s, p50 / p99 in ms | | 195 / 273, 174 / 241, 211 / 294 | 168 / 234, 215 / **307**, 206 / 296 |

@@ -20,7 +20,12 @@ BARRIER_TIMEOUT_SECONDS = 15
 # The machines that try to claim a missing share in each polling interval.
 CANDIDATES_PER_SHARE = 3
 # A machine renews its claim while it works on a share. Otherwise every idle machine would repeat a long one.
-CLAIM_RENEWAL_SECONDS = 15
+# Frequent renewals would make the table's leader slow down its batch writes in their favor.
+RENEWALS_PER_TIMEOUT = 3
+# Every machine has claimed its own share after this time.
+FIRST_CLAIM_SECONDS = 15
+# Once this fraction of the read-only shares is complete, an idle machine repeats each of the others.
+REPEAT_FRACTION = 0.8
 COUNTER_PREFIX = "total_"
 
 
@@ -60,6 +65,7 @@ class Coordinator:
         self._run_number = options.run_number
         self._barrier_count = 0
         self._work_name = ""
+        self._is_redundant = threading.Event()
         self._stall_timeout = options.stall_timeout
         # All machines together read a barrier at most 250 times a second.
         self._poll_seconds = 0.5 + options.machine_count / 250
@@ -102,6 +108,10 @@ class Coordinator:
     def is_share_complete(self, share_index: int) -> bool:
         return share_index in get_indexes(self._read_item(f"shares-{self._work_name}"))
 
+    def is_work_redundant(self) -> bool:
+        """Returns whether another machine has completed the share that this one is working on."""
+        return self._is_redundant.is_set()
+
     def complete_shares(
         self,
         share_count: int,
@@ -109,28 +119,32 @@ class Coordinator:
         timeout: float,
         run_share: Callable[[int], Document | None],
         work_name: str | None = None,
+        is_read_only: bool = False,
     ) -> None:
         """Returns once every share has a result. `run_share` returns one, or None to be called again.
 
         The machines that are done take over each share whose claim is absent, or older than `timeout` seconds.
         While most shares are missing, they first wait for --stall-timeout. A later run does not repeat the complete
-        shares of the same `work_name`.
+        shares of the same `work_name`. If `is_read_only`, one more machine also repeats each of the slowest shares.
         """
         self._work_name = work_name or f"{self._run_number}-{self._barrier_count}"
         name = f"shares-{self._work_name}"
         started_at = time.time()
         if own_index is not None:
-            self._complete_share(own_index, run_share)
+            self._complete_share(own_index, own_index, timeout, run_share)
         idle_since = time.time()
         while missing_indexes := sorted(set(range(share_count)) - get_indexes(self._read_item(name))):
             complete_count = share_count - len(missing_indexes)
-            is_overdue = 2 * complete_count >= share_count and time.time() - started_at > CLAIM_RENEWAL_SECONDS
+            is_overdue = 2 * complete_count >= share_count and time.time() - started_at > FIRST_CLAIM_SECONDS
             is_overdue = is_overdue or time.time() - idle_since > self._stall_timeout
             is_candidate = random.random() < CANDIDATES_PER_SHARE * len(missing_indexes) / max(complete_count, 1)
             share_index = random.choice(missing_indexes)
-            if is_overdue and is_candidate and self._claim_share(share_index, timeout):
-                logging.info("taking over share_index=%d", share_index)
-                self._complete_share(share_index, run_share)
+            can_repeat = is_read_only and complete_count >= REPEAT_FRACTION * share_count
+            # Repetitions have their own claims, behind those of the shares.
+            claim_index = share_index + share_count if can_repeat else share_index
+            if is_overdue and is_candidate and self._claim_share(claim_index, timeout):
+                logging.info("%s share_index=%d", "repeating" if can_repeat else "taking over", share_index)
+                self._complete_share(share_index, claim_index, timeout, run_share)
             else:
                 time.sleep(self._poll_seconds)
 
@@ -146,28 +160,33 @@ class Coordinator:
                 return results
             parameters["ExclusiveStartKey"] = page["LastEvaluatedKey"]
 
-    def _claim_share(self, share_index: int, timeout: float) -> bool:
+    def _claim_share(self, claim_index: int, timeout: float) -> bool:
         """Returns whether no other machine has recently claimed the share."""
         now = int(time.time())
         parameters = {
             "TableName": self._table,
-            "Item": self._build_claim(share_index),
+            "Item": self._build_claim(claim_index),
             "ConditionExpression": "attribute_not_exists(pk) OR claimed_at < :expired",
             "ExpressionAttributeValues": {":expired": {"N": str(now - timeout)}},
         }
         return self._database.call_operation("PutItem", parameters) is not None
 
-    def _build_claim(self, share_index: int) -> Document:
-        return build_key(f"claims-{self._work_name}", share_index) | {"claimed_at": {"N": str(int(time.time()))}}
+    def _build_claim(self, claim_index: int) -> Document:
+        return build_key(f"claims-{self._work_name}", claim_index) | {"claimed_at": {"N": str(int(time.time()))}}
 
-    def _renew_claim(self, share_index: int, has_ended: threading.Event) -> None:
-        while not has_ended.is_set():
-            self._call_operation("PutItem", Item=self._build_claim(share_index))
-            has_ended.wait(CLAIM_RENEWAL_SECONDS)
-
-    def _complete_share(self, share_index: int, run_share: Callable[[int], Document | None]) -> None:
+    def _complete_share(
+        self, share_index: int, claim_index: int, timeout: float, run_share: Callable[[int], Document | None]
+    ) -> None:
         has_ended = threading.Event()
-        threading.Thread(target=self._renew_claim, args=(share_index, has_ended), daemon=True).start()
+        self._is_redundant = is_redundant = threading.Event()
+
+        def renew_claim() -> None:
+            while not has_ended.is_set():
+                self._call_operation("PutItem", Item=self._build_claim(claim_index))
+                if not has_ended.wait(timeout / RENEWALS_PER_TIMEOUT) and self.is_share_complete(share_index):
+                    is_redundant.set()
+
+        threading.Thread(target=renew_claim, daemon=True).start()
         first_failure_at = None
         while not self.is_share_complete(share_index):
             if (result := run_share(share_index)) is not None:

@@ -2,6 +2,7 @@
 
 import json
 import logging
+import os
 import subprocess
 import tempfile
 from collections.abc import Callable
@@ -37,7 +38,9 @@ def merge_summaries(coppice: Path, summaries: list[Document]) -> tuple[Document,
         paths = [Path(directory, str(index)) for index in range(len(summaries))]
         for path, summary in zip(paths, summaries, strict=True):
             path.write_text(json.dumps(summary))
-        result = subprocess.run([coppice, "bench", "merge", *paths], capture_output=True, text=True)
+        # `merge` refuses the flags of the other workloads.
+        variables = {name: value for name, value in os.environ.items() if not name.startswith("COPPICE_BENCH_")}
+        result = subprocess.run([coppice, "bench", "merge", *paths], env=variables, capture_output=True, text=True)
     if (merged := parse_summary(result.stdout)) is None:
         raise RuntimeError(f"coppice bench merge failed: {result.stderr}")
     return merged, result.stdout.rstrip().rpartition("\n")[0]
@@ -60,14 +63,20 @@ class Generator:
     ) -> Document | None:
         """Returns the summary, or None if there is none. No timeout ends the process."""
         command = self._build_command(population, process_index) + [f"--setup-timeout={setup_timeout}", *flags.split()]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        # A file lets the operator follow the progress.
+        output_path = self._options.get_state_directory() / f"{population.workload}.out"
+        with (
+            output_path.open("w") as output_file,
+            subprocess.Popen(command, stdout=output_file, stderr=subprocess.PIPE, text=True) as process,
+        ):
             while True:
                 try:
-                    output, error_output = process.communicate(timeout=CANCELLATION_POLL_SECONDS)
+                    _, error_output = process.communicate(timeout=CANCELLATION_POLL_SECONDS)
                     break
                 except subprocess.TimeoutExpired:
                     if should_cancel():
                         process.kill()
+        output = output_path.read_text()
         with (self._options.get_state_directory() / "bench.log").open("a") as log_file:
             log_file.write(f"{' '.join(command)}\n{output}{error_output}")
         summary = parse_summary(output)

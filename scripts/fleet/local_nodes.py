@@ -1,9 +1,10 @@
-"""This machine's nodes, and the counters of the nodes and the kernel."""
+"""This machine's nodes, and samples of their metrics and of the kernel's counters."""
 
 import contextlib
 import functools
 import http.client
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -12,11 +13,16 @@ import time
 from pathlib import Path
 
 from coordination import sleep_until
+from kernel_counters import read_kernel_counters, time_processor_probe
 from options import SEED_COUNT, Options
+from time_series import CLOCK, COUNTER_NAMES, TimeSeries, build_time_series
 
 METRICS_TIMEOUT_SECONDS = 5
-GAUGE_POLL_SECONDS = 3
+METRICS_POLL_SECONDS = 3
 INTENT_GAUGES = ["max_intent_lifetime_milliseconds", "oldest_intent_milliseconds"]
+LAG_GAUGES = ["index_lag_milliseconds", "stream_lag_milliseconds"]
+# The generators report no latencies for a fill or a verification, so the gateways' are kept.
+KEPT_BUCKET_PATTERN = re.compile(r'request_duration_seconds_bucket(?=\{operation="(BatchWriteItem|Query)")')
 LOG_LINE_COUNT = 20
 
 
@@ -43,24 +49,12 @@ def fetch_text(url: str, path: str, timeout: float, ca_file: Path) -> str | None
 
 
 def fetch_metrics(url: str, ca_file: Path) -> dict[str, float]:
-    """Returns a node's samples other than those of histograms, without their prefix."""
-    lines = (fetch_text(url, "/metrics", METRICS_TIMEOUT_SECONDS, ca_file) or "").splitlines()
+    """Returns a node's samples without their prefix, and of its histograms only `KEPT_BUCKET_PATTERN`."""
+    text = fetch_text(url, "/metrics", METRICS_TIMEOUT_SECONDS, ca_file) or ""
+    lines = KEPT_BUCKET_PATTERN.sub("requests_total", text).splitlines()
     samples = (line.removeprefix("coppice_").rsplit(" ", 1) for line in lines if line.startswith("coppice_"))
     histogram_suffixes = ("_bucket", "_sum", "_count")
     return {name: float(value) for name, value in samples if not name.partition("{")[0].endswith(histogram_suffixes)}
-
-
-def read_kernel_counters() -> dict[str, float]:
-    ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
-    counters: dict[str, float] = {
-        "all_ticks_total": sum(ticks),
-        "idle_ticks_total": ticks[3] + ticks[4],
-        "steal_ticks_total": ticks[7],
-    }
-    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        interface, _, fields = line.strip().partition(":")
-        counters[f"{interface}_sent_packets_total"] = int(fields.split()[9])
-    return counters
 
 
 class LocalNodes:
@@ -70,7 +64,9 @@ class LocalNodes:
         self._urls = options.list_node_urls(options.machine_index)
         self._max_intent_ms = 0.0
         self._max_disk_bytes = 0.0
-        threading.Thread(target=self._poll_gauges, daemon=True).start()
+        self._probe_counters = {"probe_microseconds_total": 0, "probes_total": 0}
+        self._samples: list[dict[str, float]] = []
+        threading.Thread(target=self._poll_metrics, daemon=True).start()
 
     def start_nodes(self) -> None:
         """Starts the nodes that are not running."""
@@ -122,15 +118,21 @@ class LocalNodes:
         is_comparable = "uptime_seconds" in first
         return {name: round(value) for name, value in values.items() if value > 0 and (is_comparable or name in first)}
 
+    def build_time_series(self, first: dict[str, float]) -> TimeSeries:
+        """Returns the growth of the counters over time, since `read_metrics` returned `first`."""
+        samples = [sample for sample in self._samples if sample[CLOCK] > first[CLOCK]]
+        return build_time_series([first, *samples, self.read_metrics()])
+
+    def list_lags(self, start_at: float, seconds: int) -> dict[str, list[float]]:
+        """Returns the samples in that period of each of `LAG_GAUGES` that was not always zero."""
+        samples = [sample for sample in self._samples if 0 <= sample[CLOCK] / 1000 - start_at <= seconds]
+        lags = {name: [sample[name] for sample in samples if name in sample] for name in LAG_GAUGES}
+        return {name: values for name, values in lags.items() if any(values)}
+
     def read_metrics(self) -> dict[str, float]:
         """Returns the kernel's counters, and the sums of the nodes' metrics and CPU time."""
-        totals = read_kernel_counters()
+        totals = read_kernel_counters(self._directory, self._list_process_ids()) | self._probe_counters
         samples = [sample for url in self._urls for sample in self._fetch_node_metrics(url).items()]
-        for process_id in self._list_process_ids():
-            with contextlib.suppress(OSError):
-                fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
-                samples.append(("node_ticks_total", int(fields[11]) + int(fields[12])))
-                samples.append(("node_resident_bytes", int(fields[21]) * os.sysconf("SC_PAGE_SIZE")))
         for name, value in samples:
             totals[name] = totals.get(name, 0) + value
         return totals
@@ -147,11 +149,15 @@ class LocalNodes:
         self._max_disk_bytes = max(self._max_disk_bytes, metrics.get("disk_used_bytes", 0))
         return metrics
 
-    def _poll_gauges(self) -> None:
+    def _poll_metrics(self) -> None:
         while True:
-            time.sleep(GAUGE_POLL_SECONDS)
-            for url in self._urls:
-                self._fetch_node_metrics(url)
+            time.sleep(METRICS_POLL_SECONDS)
+            self._probe_counters["probe_microseconds_total"] += time_processor_probe()
+            self._probe_counters["probes_total"] += 1
+            # --clean-up deletes the directory.
+            with contextlib.suppress(FileNotFoundError):
+                metrics = self.read_metrics()
+                self._samples.append({name: metrics[name] for name in COUNTER_NAMES + LAG_GAUGES if name in metrics})
 
     def _list_process_ids(self) -> list[int]:
         """A process id can be reused, so the data directory in its arguments is compared too."""

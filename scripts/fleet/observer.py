@@ -1,6 +1,7 @@
 """What one machine records about the whole cluster while a phase runs."""
 
 import json
+import logging
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,6 +14,8 @@ from options import Options
 
 CONTROLLER_GROUP_ID = 0
 PROBE_TIMEOUT_SECONDS = 2
+GROUP_TIMEOUT_SECONDS = 90
+MIN_GROUP_FRACTION = 0.995
 
 
 def select_leaves(tree: Document | None) -> list[Document]:
@@ -45,6 +48,17 @@ class Observer:
             "max_machine_write_rate": round(max(write_rates)),
             "mean_machine_write_rate": round(statistics.mean(write_rates[: self._options.count_servers()])),
         }
+
+    def wait_for_groups(self) -> None:
+        """Returns once nearly every node can lead a group, because a table is warmed only over the existing groups."""
+        deadline = time.time() + GROUP_TIMEOUT_SECONDS
+        min_count = MIN_GROUP_FRACTION * self._options.count_servers() * self._options.nodes_per_machine
+        while time.time() < deadline:
+            groups = (self._database.run_command("status") or {}).get("groups", [])
+            if (group_count := sum(group["leader"] is not None for group in groups)) >= min_count:
+                return
+            logging.info("waiting for groups: group_count=%d", group_count)
+            time.sleep(self._poll_seconds)
 
     def count_leaves(self, tables: tuple[str, ...], traffic_end_at: int) -> Document:
         """A leaf's rates decay within seconds, so the count of those with traffic is a lower bound."""

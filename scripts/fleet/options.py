@@ -82,9 +82,10 @@ class Options:
         return range(self.count_servers() - math.ceil(self.count_servers() / 100), self.count_servers())
 
     def get_zone(self, machine_index: int) -> str:
-        """Machines alternate between the zones, except that all victims share one."""
+        """Machines alternate between the zones. The last servers do so in blocks, so that all victims share a zone."""
         victims = self.list_victims()
-        return f"zone-{(victims[0] if machine_index in victims else machine_index) % ZONE_COUNT}"
+        block_offset = (machine_index - victims[0]) // len(victims)
+        return f"zone-{(victims[0] + block_offset if -ZONE_COUNT < block_offset <= 0 else machine_index) % ZONE_COUNT}"
 
     def get_host(self, machine_index: int) -> str:
         return self.hosts.format(machine_index) if "{" in self.hosts else self.hosts.split(",")[machine_index]

@@ -16,7 +16,7 @@ from database import Database, Document, check_progress
 from generator import Generator, Population, merge_summaries
 from local_nodes import LocalNodes
 from observer import Observer
-from options import ZONE_COUNT, Options, Phase
+from options import Options, Phase
 from results import ResultFile, count_requests, is_rate_held
 
 SLOTS_PER_PLAYER = 75
@@ -37,6 +37,7 @@ REQUESTS_PER_ITEM_WRITE = 2
 FILL_STALL_SECONDS = 240
 FILL_TAKEOVER_SECONDS = 300
 VERIFY_TAKEOVER_SECONDS = 45
+VERIFY_CONCURRENCY = 32
 WARM_TIMEOUT_SECONDS = 120
 # Nodes are killed and started again at these fractions of their phase.
 KILL_FRACTION, RESTART_FRACTION = 0.2, 0.8
@@ -82,23 +83,32 @@ class PhaseRunner:
         self._measure_step(phase, {})
 
     def _run_fill(self, phase: Phase) -> None:
+        if self._options.fill_warm_rate and self._is_observer():
+            self._observer.wait_for_groups()
         self._create_tables(self._populations, self._options.fill_warm_rate * self._options.count_servers())
         servers_per_generator = math.ceil(self._options.count_servers() / self._generator.process_count)
         concurrency = self._options.fill_concurrency * servers_per_generator
         # A fill repeats a failed batch later, and meanwhile writes to other groups.
         flags = f"--phases=fill --max-attempts=1 --concurrency={concurrency * self._options.generator_threads}"
+        deadline_flag = f" --fill-deadline={self._agreement.start_at + phase.seconds}" if phase.seconds else ""
+        filled_counts = {}
 
         def fill_share(index: int) -> Document | None:
             def should_cancel() -> bool:
                 return index != self._generator.process_index and self._coordinator.is_share_complete(index)
 
-            summaries = (
-                self._generator.run_bench(population, index, flags, FILL_STALL_SECONDS, should_cancel)
-                for population in self._populations
-            )
-            return {} if all(summaries) else None
+            for population in self._populations:
+                summary = self._generator.run_bench(
+                    population, index, flags + deadline_flag, FILL_STALL_SECONDS, should_cancel
+                )
+                if summary is None:
+                    return None
+                if population is self._game:
+                    filled_counts[index] = summary.get("filled_item_count") or 0
+            return {}
 
-        self._finish_step(self._share_work(phase, FILL_TAKEOVER_SECONDS, fill_share, work_name="fill"))
+        step = self._share_work(phase, FILL_TAKEOVER_SECONDS, fill_share, work_name="fill")
+        self._finish_step(step | {"filled_counts": filled_counts})
 
     def _run_search(self, phase: Phase) -> None:
         for _ in range(MAX_SEARCH_STEP_COUNT):
@@ -133,7 +143,7 @@ class PhaseRunner:
     def _run_coordinator_loss(self, phase: Phase) -> None:
         """Every gateway coordinates transactions, so this kills the nodes of 1% of the machines, in one zone."""
         victims = self._options.list_victims()
-        machine_indexes = list(range(victims[0] - 1, -1, -ZONE_COUNT)[: len(victims)])
+        machine_indexes = list(range(max(0, victims[0] - len(victims)), victims[0]))
         self._measure_step(phase, self._build_game_load(), side_task=lambda: self._kill_nodes(machine_indexes, phase))
 
     def _run_controller_loss(self, phase: Phase) -> None:
@@ -168,10 +178,14 @@ class PhaseRunner:
         self._measure_step(phase, self._build_game_load(), side_task=lambda: {"repair": repair})
 
     def _run_verify(self, phase: Phase) -> None:
+        flags = f"--phases=verify --concurrency={VERIFY_CONCURRENCY * self._options.generator_threads}"
+
         def verify_share(index: int) -> Document | None:
             summaries = {}
             for population in self._populations:
-                summary = self._generator.run_bench(population, index, "--phases=verify")
+                summary = self._generator.run_bench(
+                    population, index, flags, should_cancel=self._coordinator.is_work_redundant
+                )
                 if summary is None or summary["verification"] is None:
                     return None
                 summaries[population.workload] = summary
@@ -184,6 +198,7 @@ class PhaseRunner:
             for workload in shares[0]:
                 merged, text = merge_summaries(self._options.coppice, [share[workload] for share in shares])
                 step["verdicts"][workload] = {"is_verified": merged["verified"], "text": text}
+                step["verdicts"][workload]["item_count"] = merged["verification"]["item_count"]
                 logging.info("verdict on %s: %s", workload, text.replace("\n", ". "))
         self._finish_step(step)
 
@@ -226,13 +241,13 @@ class PhaseRunner:
         return seconds
 
     def _try_rate(self, phase: Phase, side_task: Callable[[], Document]) -> bool:
-        """Returns whether the current rate is held, and lowers it for the later steps if not."""
+        """Returns whether the current rate is held. If not, a test with a search lowers it for the later steps."""
         self._measure_step(phase, self._build_game_load(), self._take_warmup(), side_task=side_task)
         # A lower rate would not bring back the load of a lost generator.
         present_generators = self._agreement.machine_indexes.intersection(self._options.list_generators())
         offered_rate = self._write_rate * max(len(present_generators), 1) / self._generator.process_count
         is_held = is_rate_held(self._agreement.totals, offered_rate * phase.seconds)
-        if not is_held:
+        if not is_held and any(other.name == "search" for other in self._options.phases):
             self._write_rate *= RATE_STEP_FACTOR
         return is_held
 
@@ -283,9 +298,12 @@ class PhaseRunner:
             result = run_share(index)
             if index == own_index:
                 step["share_seconds"] = round(time.time() - started_at)
+                step["share_attempt_count"] = step.get("share_attempt_count", 0) + 1
             return result
 
-        self._coordinator.complete_shares(share_count, own_index, timeout, time_share, work_name)
+        is_read_only = phase.name == "verify"
+        self._coordinator.complete_shares(share_count, own_index, timeout, time_share, work_name, is_read_only)
+        step["time_series"] = self._nodes.build_time_series(first_metrics)
         return step | {"seconds": round(time.time() - started_at), "metrics": self._nodes.measure_since(first_metrics)}
 
     def _measure_step(
@@ -300,14 +318,17 @@ class PhaseRunner:
         start_at, index, seconds = self._agreement.start_at, self._generator.process_index, step_count * phase.seconds
         schedule = f"--phases=run --start-at={start_at} --warmup={warmup_seconds} --duration={phase.seconds}"
         step: Document = {"phase": phase.name, "seconds": seconds, "warmup_seconds": warmup_seconds}
+
+        def time_run(population: Population, process_index: int) -> Document | None:
+            summary = self._generator.run_bench(population, process_index, f"{schedule} {loads[population]}")
+            step["end_seconds"] = round(time.time() - start_at - warmup_seconds, 1)
+            return summary
+
         with ThreadPoolExecutor(len(loads) + 1) as executor:
             side_result = executor.submit(side_task)
-            runs = [
-                executor.submit(self._generator.run_bench, population, index, f"{schedule} {flags}")
-                for population, flags in loads.items()
-                if index is not None
-            ]
+            runs = [executor.submit(time_run, population, index) for population in loads if index is not None]
             step["metrics"] = self._nodes.measure_period(start_at + warmup_seconds, seconds)
+        step["lags"] = self._nodes.list_lags(start_at + warmup_seconds, seconds)
         step["summaries"] = [summary for run in runs if (summary := run.result())]
         self._finish_step(step | side_result.result())
 

@@ -9,8 +9,9 @@ from pathlib import Path
 
 from database import Document
 from generator import merge_summaries
-from phases import OVERLOAD_FACTORS, SLOTS_PER_PLAYER
+from phases import OVERLOAD_FACTORS
 from results import SUFFIX, count_requests, is_clean, is_rate_held, load_results
+from time_table import MEAN_ITEM_BYTES, Step, compute_quantile, count_items, format_time_table
 from timeline import compute_quantile_ms, find_longest_period, find_served_second, format_recovery
 
 SPLIT_WRITE_RATE = 500
@@ -18,7 +19,6 @@ SPLIT_WRITE_RATE = 500
 MAX_IMBALANCE = 1.5
 COST_COUNTERS = ["peer_sent_frames_total", "peer_sent_messages_total", "peer_writes_total", "log_syncs_total"]
 EVENT_COUNTERS = ["splits_total", "migrations_total", "elections_won_total", "peer_disconnects_total"]
-MEAN_ITEM_BYTES = 2048
 LISTED_MACHINE_COUNT = 3
 LISTED_PROBLEM_COUNT = 8
 
@@ -67,9 +67,10 @@ def print_share_rates(records: list[Document], step: Document) -> None:
     """Prints the speed of a fill or a verification."""
     if seconds := sorted(record["share_seconds"] for record in records if "share_seconds" in record):
         server_count = sum(record["is_server"] for record in records)
-        item_rate = step["player_count"] * SLOTS_PER_PLAYER / server_count / max(step["seconds"], 1)
+        item_rate = count_items(records) / server_count / max(step["seconds"], 1)
         print(
-            f"For each server: {item_rate:.0f} items/s, {item_rate * MEAN_ITEM_BYTES / 1e6:.1f} MB/s. "
+            f"{count_items(records)} items; for each server: {item_rate:.0f} items/s, "
+            f"{item_rate * MEAN_ITEM_BYTES / 1e6:.1f} MB/s. "
             f"The shares took {seconds[0]} to {seconds[-1]} s, with a median of {statistics.median(seconds):.0f}"
         )
 
@@ -94,6 +95,16 @@ def print_slowest_generators(records: list[Document]) -> None:
         print(
             f"GetItem p99 of a generator: median {statistics.median(row[1] for row in rows):.0f} ms; {', '.join(parts)}"
         )
+
+
+def print_lags(records: list[Document]) -> None:
+    lags: dict[str, list[float]] = defaultdict(list)
+    for record in records:
+        for name, values in record.get("lags", {}).items():
+            lags[name] += values
+    for name, values in lags.items():
+        quantiles = " / ".join(f"{compute_quantile(values, quantile):.0f}" for quantile in (0.5, 0.99, 1))
+        print(f"{name} in {len(values)} samples of the nodes, p50 / p99 / highest: {quantiles}")
 
 
 def print_timeline(entries: list[Document]) -> None:
@@ -154,8 +165,8 @@ def has_hot_machine(sample: Document) -> bool:
     return bool(sample["max_machine_write_rate"] > MAX_IMBALANCE * sample["mean_machine_write_rate"] + SPLIT_WRITE_RATE)
 
 
-def print_step(records: list[Document], first_start_at: int, options: argparse.Namespace) -> None:
-    """`records` has each machine's record of one step."""
+def print_step(records: list[Document], first_start_at: int, options: argparse.Namespace) -> Step:
+    """`records` has each machine's record of one step. Returns them with their merged summary."""
     step = {name: value for record in records for name, value in record.items() if value != {}}
     is_detailed = step["phase"] in options.details
     offset = step["start_at"] - first_start_at
@@ -178,6 +189,7 @@ def print_step(records: list[Document], first_start_at: int, options: argparse.N
         print(f"  {sample}")
     print_share_rates(records, step)
     print_slowest_generators(records)
+    print_lags(records)
     print_metrics(records, step, count_requests(merged_summaries).get("answered_count", 0), is_detailed)
     for workload, verdict in step.get("verdicts", {}).items():
         print(f"Verdict on {workload}: {verdict['text']}")
@@ -185,6 +197,7 @@ def print_step(records: list[Document], first_start_at: int, options: argparse.N
     print(f"Longest lifetime of an intent so far: {max(record['max_intent_ms'] for record in records) / 1000:.1f} s")
     if machine_indexes := [record["machine_index"] for record in records if record["stopped_node_count"]]:
         print(f"NODES STOPPED BY THEMSELVES on machine_indexes={machine_indexes}")
+    return Step(records, next(iter(merged_summaries), None))
 
 
 def print_run(paths: list[Path], options: argparse.Namespace) -> bool:
@@ -195,10 +208,11 @@ def print_run(paths: list[Path], options: argparse.Namespace) -> bool:
     problems: Counter[str] = Counter()
     for results in map(load_results, paths):
         problems.update({re.sub(r"\b[0-9a-f]*\d\w*|\d+", "N", line) for line in results["log_problems"]})
+        header = {name: results.get(name, {}) for name in ("machine_index", "is_server", "disk_rates")}
         for record in results["steps"]:
-            steps[record["start_at"]].append(record | {name: results[name] for name in ("machine_index", "is_server")})
-    for start_at in sorted(steps):
-        print_step(steps[start_at], min(steps), options)
+            steps[record["start_at"]].append(record | header)
+    if printed_steps := [print_step(steps[start_at], min(steps), options) for start_at in sorted(steps)]:
+        print(f"\n## Where the time goes\n\n{format_time_table(printed_steps, options.link_rate)}\n")
     for line, count in problems.most_common(LISTED_PROBLEM_COUNT):
         print(f"Logged on {count} machines: {line}")
     verifications = [records for records in steps.values() if records[0]["phase"] == "verify"]
@@ -212,6 +226,7 @@ def print_report() -> None:
     parser.add_argument("--coppice", type=Path, default="coppice", help="the program")
     parser.add_argument("--name", default="*", help="the run (default: all)")
     parser.add_argument("--details", nargs="+", default=[], metavar="PHASE", help="adds every second and every metric")
+    parser.add_argument("--link-rate", type=float, metavar="MB/S", help="of one machine, for the limit of a phase")
     options = parser.parse_args()
     runs = defaultdict(list)
     for path in sorted(options.directory.rglob(f"{options.name}{SUFFIX}")):

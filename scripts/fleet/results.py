@@ -5,6 +5,7 @@ import lzma
 from pathlib import Path
 
 from database import Document
+from kernel_counters import measure_disk_rates
 from options import Options
 
 SUFFIX = ".json.xz"
@@ -43,7 +44,8 @@ def load_results(path: Path) -> Document:
 class ResultFile:
     def __init__(self, options: Options) -> None:
         self._path = options.output_directory / f"{options.get_run_name()}{SUFFIX}"
-        self._header = {"machine_index": options.machine_index, "is_server": options.is_server()}
+        self._header: Document = {"machine_index": options.machine_index, "is_server": options.is_server()}
+        self._header["disk_rates"] = measure_disk_rates(options.get_state_directory())
         self._steps: list[Document] = []
 
     def add_step(self, step: Document) -> None:

@@ -1,7 +1,7 @@
 """Runs bulk jobs beside `purlane`, one after another, on nodes with one core each.
 
 Each job runs for --job-seconds, and a pause follows it. The result has the latencies of the game beside
-each job, the rate of that job, and the idle time of the cores.
+each job, the rate of that job, the idle time of the cores, and the share of them that each kind of thread took.
 With --rate=0 the jobs run without the game, which gives their highest rates.
 
 | Job | Work |
@@ -23,6 +23,7 @@ import json
 import os
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -32,6 +33,7 @@ from client import Document, RawClient, create_table
 from cluster import (
     MIB,
     Cluster,
+    Node,
     Summary,
     Topology,
     create_parser,
@@ -249,6 +251,18 @@ def read_idle_seconds(cores: list[int]) -> float:
     return idle_ticks / os.sysconf("SC_CLK_TCK") / len(cores)
 
 
+def read_thread_microseconds(nodes: list[Node]) -> Counter[str]:
+    """Returns the CPU time of the threads of `nodes` by name, and under `NAME_waiting` their time in the run queue."""
+    microseconds: Counter[str] = Counter()
+    for node in nodes:
+        for thread in Path(f"/proc/{node.process.pid}/task").iterdir():
+            with suppress(OSError):
+                name = (thread / "comm").read_text().strip().rstrip("-0123456789")
+                running_ns, waiting_ns, _ = map(int, (thread / "schedstat").read_text().split())
+                microseconds.update({name: running_ns // 1_000, f"{name}_waiting": waiting_ns // 1_000})
+    return microseconds
+
+
 def measure_run(options: argparse.Namespace) -> Summary:
     job_names = options.jobs.split(",")
     cores = parse_cores(options.server_cores)
@@ -268,10 +282,16 @@ def measure_run(options: argparse.Namespace) -> Summary:
             sleep_until(job_start_time)
             kind, _, argument = job_name.partition("-")
             started_at, idle_seconds = time.time(), read_idle_seconds(cores)
+            thread_microseconds = read_thread_microseconds(cluster.nodes)
             result = JOBS[kind](cluster, int(argument or 0), job_start_time + options.job_seconds)
             if kind == "none":
                 sleep_until(job_start_time + options.job_seconds)
             result["idle_percent"] = round(100 * (read_idle_seconds(cores) - idle_seconds) / (time.time() - started_at))
+            percent_microseconds = (time.time() - started_at) * len(cores) * 10_000
+            increases = (read_thread_microseconds(cluster.nodes) - thread_microseconds).most_common()
+            result["thread_percent"] = {
+                name: round(value / percent_microseconds) for name, value in increases if value >= percent_microseconds
+            }
             results.append((job_name, job_start_time, result))
         summary = cluster.finish_bench(bench) if options.rate else {"timeline": [], "verified": None}
     jobs = [

@@ -6,7 +6,16 @@ import pytest
 
 from cluster import Cluster
 from node_process import wait_until
-from tables import JsonObject, build_definition, build_item, expect_error, put_items
+from tables import (
+    JsonObject,
+    add_index,
+    build_definition,
+    build_index,
+    build_indexed_definition,
+    build_item,
+    expect_error,
+    put_items,
+)
 
 
 def get_warm_throughput(client: Any, table_name: str) -> Any:
@@ -49,6 +58,32 @@ def test_update_spreads_the_items_of_a_table_and_keeps_the_omitted_rate(
     assert count_groups(cluster, table) >= data_group_count / 1.5
     pages = client.get_paginator("scan").paginate(TableName=table)
     assert sorted(pages.search("Items"), key=lambda item: int(item["sk"]["N"])) == items
+
+
+def wait_for_index_groups(cluster: Cluster, table_name: str, group_count: int) -> None:
+    def has_groups() -> bool:
+        indexes = [index for index in cluster.query_json("status")["indexes"] if index["table"] == table_name]
+        return bool(indexes) and count_groups(cluster, indexes[0]["hidden_table"]) >= group_count
+
+    wait_until(has_groups, f"an index in group_count={group_count}", timeout_seconds=60)
+
+
+def test_index_is_spread_for_the_throughput_of_its_table(client: Any, cluster: Cluster, table_name: str) -> None:
+    definition = build_indexed_definition(table_name, [build_index("by_kind", ["kind"], [])], [])
+    del definition["LocalSecondaryIndexes"]
+    client.create_table(**definition, WarmThroughput={"ReadUnitsPerSecond": 1, "WriteUnitsPerSecond": 600})
+    wait_for_index_groups(cluster, table_name, 2)
+    client.update_table(TableName=table_name, WarmThroughput={"WriteUnitsPerSecond": 250_000})
+    wait_for_index_groups(cluster, table_name, 4)
+
+
+def test_index_is_spread_before_its_backfill(client: Any, cluster: Cluster, table: str) -> None:
+    cluster.query_json("admin", "set-limits", table, "--split-size=16KB")
+    put_items(client, table, [build_item(f"player{index}", 0, padding="x" * 1000) for index in range(500)])
+    wait_until(lambda: len(cluster.list_leaves(table)) >= 30, "the splits of the table")
+    # No item has an entry, so neither size nor traffic splits the index.
+    add_index(client, table, build_index("by_kind", ["kind"], []))
+    wait_for_index_groups(cluster, table, 2)
 
 
 @pytest.mark.parametrize("throughput", [{}, {"WriteUnitsPerSecond": 0}, {"ReadUnitsPerSecond": -1}])

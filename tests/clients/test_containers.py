@@ -96,6 +96,17 @@ def test_chart_is_valid_and_refuses_a_layout_that_survives_no_failure():
         assert expected_text in run_helm(["template", "db"], values).stderr
 
 
+def test_pod_names_are_dns_labels_for_numeric_and_capitalized_zones() -> None:
+    stateful_sets = render_sets({"zones": [1, "PHX-AD-2", "rack_3.east"]})
+    names = [stateful_set["metadata"]["name"] for stateful_set in stateful_sets]
+    assert names == ["db-1", "db-phx-ad-2", "db-rack-3-east"]
+    pod_specs = [stateful_set["spec"]["template"]["spec"] for stateful_set in stateful_sets]
+    zones = [pod_spec["nodeSelector"]["topology.kubernetes.io/zone"] for pod_spec in pod_specs]
+    assert zones == ["1", "PHX-AD-2", "rack_3.east"]
+    seeds = ",".join(f"{name}-0.db-peers.game.svc:13050" for name in names)
+    assert f"--join={seeds}" in pod_specs[0]["containers"][0]["args"]
+
+
 @pytest.fixture
 def pods(cluster, tmp_path, monkeypatch):
     subprocess.run([cluster.binary, "keygen"], cwd=tmp_path, check=True)

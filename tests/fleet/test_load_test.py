@@ -48,6 +48,7 @@ class LoadTest(unittest.TestCase):
         flags += f" --players=10 --write-rate=100 --phases={phases}"
         runtime_directory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
         variables = {"COPPICE_THREADS": "1", "COPPICE_MEMORY": "256MB", "COPPICE_RUNTIME_DIR": runtime_directory}
+        variables["COPPICE_BENCH_WRITE_AHEAD"] = "true"
         process = subprocess.Popen(
             [SCRIPT_DIRECTORY / "load-test", f"--coppice={BINARY}", *flags.split()],
             cwd=self.directory,
@@ -96,5 +97,7 @@ class LoadTest(unittest.TestCase):
         self.assertIn("1 generator threads were interrupted", first_verdict)
         self.assertIn("Every item has exactly one owner and currency is conserved", first_verdict)
         self.assertIn("VIOLATION", second_verdict)
+        self.assertIn("|  | fill | machine-loss | verify | idle | verify |", second_verdict)
+        self.assertRegex(second_verdict, r"Request p50 / p99, ms \| BatchWriteItem up to \d.* \| get_item \d")
         self.assertEqual(report.returncode, 1)
         self.assertIn("the test has ended", self.read_log(3))

@@ -65,6 +65,23 @@ class StallTest(unittest.TestCase):
         Coordinator(self.options, SimpleNamespace(call_operation=call_operation)).complete_shares(5, None, 1, run_share)
         self.assertEqual(taken_indexes, [4])
 
+    def test_slow_share_is_repeated_only_if_it_is_read_only(self):
+        for is_read_only, expected_indexes in [(True, [4]), (False, [])]:
+            self.now, repeated_indexes = 0.0, []
+
+            def call_operation(operation, parameters, repeated_indexes=repeated_indexes):
+                # The machine of share 4 keeps its claim, and needs 100 s.
+                if operation == "PutItem" and parameters["Item"]["pk"]["S"].startswith("claims"):
+                    return None if parameters["Item"]["sk"]["N"] == "4" else {}
+                complete_count = 5 if repeated_indexes or self.now > 100 else 4
+                return {"Item": {"arrived": {"NS": [str(index) for index in range(complete_count)]}}}
+
+            coordinator = Coordinator(self.options, SimpleNamespace(call_operation=call_operation))
+            coordinator.complete_shares(
+                5, None, 1, lambda index, indexes=repeated_indexes: indexes.append(index) or {}, None, is_read_only
+            )
+            self.assertEqual(repeated_indexes, expected_indexes)
+
     def test_share_of_a_lost_majority_is_taken_over_and_ends_if_it_keeps_failing(self):
         with self.assertRaisesRegex(StallError, "keeps failing"):
             self.create_coordinator(["0"]).complete_shares(5, None, 1, lambda _: None)

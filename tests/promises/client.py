@@ -51,8 +51,7 @@ def create_table(sdk: Sdk, table: str, limits: Json) -> None:
     require_success(sdk, "set_limits", {"table": table, **limits})
 
 
-def create_tables(sdk: Sdk, table: str) -> None:
-    create_table(sdk, table, {"size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100})
+def create_feed_tables(sdk: Sdk, table: str) -> None:
     require_success(sdk, "CreateTable", build_indexed_table(f"{table}-indexed"))
     require_success(sdk, "set_limits", {"table": f"{table}-indexed", "size_bytes": 1024, "write_rate": 5})
     for name in (f"{table}-streamed", f"{table}-streamed-trimmed"):
@@ -60,6 +59,12 @@ def create_tables(sdk: Sdk, table: str) -> None:
         require_success(sdk, "set_limits", {"table": name, "size_bytes": 16 * 1024, "write_rate": 5})
     options = {"retention_seconds": SHORT_RETENTION_SECONDS}
     require_success(sdk, "set_stream", {"table": f"{table}-streamed-trimmed", "options": options})
+
+
+def create_tables(sdk: Sdk, table: str, has_feeds: bool) -> None:
+    create_table(sdk, table, {"size_bytes": 256 * 1024, "write_rate": 30, "read_rate": 100})
+    if has_feeds:
+        create_feed_tables(sdk, table)
     large_table = get_table_name(table, LARGE_HASH_KEY)
     create_table(sdk, large_table, dict.fromkeys(("size_bytes", "write_rate", "read_rate"), 100_000_000))
     for start in range(0, PADDING_ITEM_COUNT, MAX_BATCH_SIZE):
@@ -202,6 +207,7 @@ def parse_arguments() -> argparse.Namespace:
         action="store_true",
         help="keep calling silent nodes, with the shortest conclusive timeout and few retries; needs many --threads",
     )
+    parser.add_argument("--no-feeds", action="store_true", help="omit the tables with indexes and streams")
     parser.add_argument("--clock-listen", type=parse_address, help="HOST:PORT that receives clock readings over UDP")
     parser.add_argument("--clock-peer", type=parse_address, action="append", default=[], help="another --clock-listen")
     arguments = parser.parse_args()
@@ -255,15 +261,17 @@ def run_client() -> None:
             return Sdk(endpoints, signer, clock, f"{arguments.seed}/{arguments.name}/{thread_name}", save_call)
 
         if arguments.command == "create":
-            create_tables(create_sdk("main"), arguments.table)
+            create_tables(create_sdk("main"), arguments.table, not arguments.no_feeds)
         elif arguments.command == "load":
             run_load(create_sdk, arguments)
         elif arguments.command == "restored":
             read_restored_state(create_sdk("main"), arguments.table, arguments.restore_time, arguments.restore_bounds)
-            check_idle_indexes(create_unrecorded_sdk("main"), f"{indexed_table}-{arguments.restore_time}", False)
+            if not arguments.no_feeds:
+                check_idle_indexes(create_unrecorded_sdk("main"), f"{indexed_table}-{arguments.restore_time}", False)
         else:
             read_final_state(create_sdk("main"), arguments.table)
-            check_idle_indexes(create_unrecorded_sdk("main"), indexed_table, True)
+            if not arguments.no_feeds:
+                check_idle_indexes(create_unrecorded_sdk("main"), indexed_table, True)
 
 
 if __name__ == "__main__":

@@ -67,6 +67,8 @@ class Faults:
         self.kill_time = 0
         # The Unix times at which each fault began, and at which the cluster was healthy again.
         self.outages: list[tuple[float, float]] = []
+        # Further flags of the restores that the checker examines.
+        self.restore_flags: list[str] = []
 
     def wait_for_recovery(self, fault_time: float) -> None:
         self.cluster.wait_until_healthy()
@@ -267,6 +269,18 @@ class Faults:
         self.kill_time = int(time.time())
         self.restart_nodes(nodes)
 
+    def inject_fault(self, fault: Callable[[list[Node]], None]) -> None:
+        time.sleep(1)
+        nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
+        order = [node.index for node in nodes]
+        print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} {fault.__name__} {order}")
+        fault_time = time.time()
+        fault(nodes)
+        time.sleep(0.5)
+        self.wait_for_recovery(fault_time)
+        if restorable_time := self.cluster.get_restorable_time():
+            self.restorable_times.add(restorable_time)
+
     def inject_all(self, has_small_disks: bool) -> None:
         faults: list[Callable[[list[Node]], None]] = []
         faults += [self.kill_two_nodes, self.kill_all_nodes, self.reboot_node, self.reboot_all_nodes]
@@ -283,16 +297,10 @@ class Faults:
         for fault in [*faults, self.interrupt_backup, self.damage_files]:
             if fault == self.interrupt_backup:
                 self.step_clocks()
-            time.sleep(1)
-            nodes = self.rng.sample(self.cluster.data_nodes, len(self.cluster.data_nodes))
-            order = [node.index for node in nodes]
-            print(f"{time.strftime('%T', time.gmtime())} monotonic={time.monotonic():.1f} {fault.__name__} {order}")
-            fault_time = time.time()
-            fault(nodes)
-            time.sleep(0.5)
-            self.wait_for_recovery(fault_time)
-            if restorable_time := self.cluster.get_restorable_time():
-                self.restorable_times.add(restorable_time)
+            self.inject_fault(fault)
+
+    def check_other_tables(self) -> None:
+        """Runs after all other checks. A subclass that adds tables checks them here."""
 
 
 CreateFaults = Callable[[Cluster, Path, list[str], random.Random], Faults]
@@ -308,6 +316,7 @@ def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
     required_times = {*sorted(faults.restorable_times)[-RESTORE_COUNT:], faults.crash_time, end_time}
     for restore_time in {*required_times, faults.kill_time}:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
+        flags += faults.restore_flags
         result = cluster.run_command("restore", *flags, "--json")
         refusal = result.stderr if result.returncode and "a group did not answer" in result.stderr else ""
         if refusal and restore_time != end_time and "clocks disagreed" not in refusal:
@@ -370,6 +379,7 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace,
     subprocess.run([*client, "final"], check=True)
     read_restores(cluster, client, faults)
     check_roles(cluster)
+    faults.check_other_tables()
     summary_line = (directory / "purlane.log").read_text().splitlines()[-1]
     summary = json.loads(summary_line) if summary_line.startswith("{") else {"error": summary_line}
     print("purlane:", {name: summary.get(name) for name in ("verified", "violations", "failed_call_count", "error")})
@@ -394,7 +404,11 @@ def find_free_ports() -> int:
     raise FaultTestError(f"no {PORT_COUNT} consecutive ports are free in {candidates}")
 
 
-def run_test(create_faults: CreateFaults = Faults, command_arguments: list[str] | None = None) -> None:
+def run_test(
+    create_faults: CreateFaults = Faults,
+    command_arguments: list[str] | None = None,
+    create_cluster: Callable[[Path, Path, Path, int], Cluster] = Cluster,
+) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("--seed", type=int, default=1)
@@ -407,7 +421,7 @@ def run_test(create_faults: CreateFaults = Faults, command_arguments: list[str] 
     print(f"seed={arguments.seed}, directory={directory}")
     is_passed = False
     with tempfile.TemporaryDirectory(prefix="coppice-promises-", dir="/dev/shm") as runtime_directory:
-        cluster = Cluster(arguments.binary.resolve(), directory, Path(runtime_directory), arguments.port)
+        cluster = create_cluster(arguments.binary.resolve(), directory, Path(runtime_directory), arguments.port)
         try:
             if arguments.mount_disks:
                 cluster.mount_disks()

@@ -70,6 +70,11 @@ class Node(node_process.Node):
                 if name in COUNTER_NAMES:
                     self.counters[name] += int(value)
 
+    def create_connection(self) -> http.client.HTTPConnection:
+        url = urlsplit(self.endpoint)
+        connection_type = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
+        return connection_type(url.netloc, timeout=10)
+
     def delete_marker(self) -> None:
         shutil.rmtree(self.runtime_directory)
 
@@ -159,9 +164,7 @@ class Cluster(node_process.LocalCluster[Node]):
 
     def wait_for_health(self, node: Node, expected_status: int) -> None:
         def has_expected_status() -> bool:
-            with contextlib.closing(
-                http.client.HTTPConnection(urlsplit(node.endpoint).netloc, timeout=10)
-            ) as connection:
+            with contextlib.closing(node.create_connection()) as connection:
                 connection.request("GET", "/health")
                 return connection.getresponse().status == expected_status
 
@@ -175,7 +178,7 @@ class Cluster(node_process.LocalCluster[Node]):
             headers = self.sdk.signer.sign_request(
                 "/", {"host": address, "x-amz-target": "DynamoDB_20120810.ListTables"}, b"another body"
             )
-            with contextlib.closing(http.client.HTTPConnection(address, timeout=10)) as connection:
+            with contextlib.closing(node.create_connection()) as connection:
                 connection.request("POST", "/", b"{}", headers)
                 node_time = parsedate_to_datetime(connection.getresponse().headers["date"]).timestamp()
             return abs(node_time - time.time() - expected_seconds) < 10

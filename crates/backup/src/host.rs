@@ -101,6 +101,11 @@ pub trait Host {
     /// Returns the settings.
     fn get_config(&self) -> BackupConfig;
 
+    /// Returns whether the node's process serves clients, whose requests long steps would delay.
+    fn is_foreground_active(&self) -> bool {
+        false
+    }
+
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;
 

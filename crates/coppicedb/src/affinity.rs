@@ -27,6 +27,11 @@ pub fn confine_thread(cpus: Option<&CpuSet>) {
     cpus.map(|cpus| sched_setaffinity(None, cpus));
 }
 
+/// Returns whether [`reserve_cpus`] has found a request thread for every CPU.
+pub fn has_reserved_cpus() -> bool {
+    RESERVED_CPUS.get().is_some()
+}
+
 /// Confines the calling thread to the CPU of the shard `shard_index`, if it has one.
 pub fn join_reserved_cpu(shard_index: usize) {
     confine_thread(RESERVED_CPUS.get().and_then(|cpus| cpus.get(shard_index)));

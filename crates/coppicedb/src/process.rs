@@ -11,6 +11,11 @@ use std::{fs, io, io::IsTerminal, num::NonZeroUsize, path::Path, time::Duration}
 const BACKGROUND_NICE_VALUE: i32 = 5;
 /// Longer than the default, which is at most 3 ms.
 const BACKGROUND_TIME_SLICE: Duration = Duration::from_millis(4);
+/// A tenth of a core that it has to share with request handling, which is twice what a checkpoint or a merge needs at
+/// the peak of `purlane`. See `journal/decisions/1021-the-priority-of-merges.md`.
+const BATCH_NICE_VALUE: i32 = 10;
+/// About one step of a merge.
+const BATCH_TIME_SLICE: Duration = Duration::from_micros(300);
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(200);
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 16_384;
 const STOP_SIGNALS: [i32; 2] = [SIGINT, SIGTERM];
@@ -62,21 +67,29 @@ pub fn restrict_file_modes() {
 
 /// Lowers the CPU priority of the calling thread, and lets any thread that wakes preempt it.
 pub fn lower_thread_priority() {
-    set_scheduling(BACKGROUND_NICE_VALUE, BACKGROUND_TIME_SLICE);
+    set_scheduling(libc::SCHED_OTHER, BACKGROUND_NICE_VALUE, BACKGROUND_TIME_SLICE);
+}
+
+/// Lowers the CPU priority of the calling thread further than [`lower_thread_priority`], and keeps it from preempting
+/// another thread when it wakes.
+pub fn set_batch_scheduling() {
+    set_scheduling(libc::SCHED_BATCH, BATCH_NICE_VALUE, BATCH_TIME_SLICE);
 }
 
 /// Lets the calling thread preempt others when it wakes, without giving it a larger share of the CPU.
 pub fn shorten_time_slice() {
-    set_scheduling(0, SHORT_TIME_SLICE);
+    set_scheduling(libc::SCHED_OTHER, 0, SHORT_TIME_SLICE);
 }
 
 /// Since Linux 6.12, a thread that wakes preempts one with a longer time slice. Earlier versions ignore `time_slice`.
-fn set_scheduling(nice_increment: i32, time_slice: Duration) {
+fn set_scheduling(policy: i32, nice_increment: i32, time_slice: Duration) {
+    // The calling thread can have inherited an increment, so the main thread has the base.
+    let base_nice_value = rustix::process::getpriority_process(Some(rustix::process::getpid())).unwrap_or(0);
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
+        sched_policy: policy as u32,
         sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None).unwrap_or(0) + nice_increment,
+        sched_nice: base_nice_value + nice_increment,
         sched_priority: 0,
         sched_runtime: time_slice.as_nanos() as u64,
         sched_deadline: 0,
@@ -149,8 +162,23 @@ pub fn initialize_logging(options: &LogOptions) {
 
 #[cfg(test)]
 mod tests {
-    use super::read_cgroup_limit_bytes;
+    use super::{BATCH_NICE_VALUE, lower_thread_priority, read_cgroup_limit_bytes, set_batch_scheduling};
     use std::{fs, path::Path};
+
+    #[test]
+    fn test_batch_scheduling_replaces_a_lowered_priority_of_the_calling_thread_only() {
+        // SAFETY: the call has no pointer argument.
+        let read_scheduling =
+            || (unsafe { libc::sched_getscheduler(0) }, rustix::process::getpriority_process(None).unwrap());
+        let (policy, nice_value) = read_scheduling();
+        let thread = std::thread::spawn(move || {
+            lower_thread_priority();
+            set_batch_scheduling();
+            read_scheduling()
+        });
+        assert_eq!(thread.join().unwrap(), (libc::SCHED_BATCH, (nice_value + BATCH_NICE_VALUE).min(19)));
+        assert_eq!(read_scheduling(), (policy, nice_value));
+    }
 
     #[test]
     fn test_memory_limit_is_the_lowest_maximum_or_throttling_limit() {

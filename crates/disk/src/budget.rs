@@ -36,6 +36,7 @@ pub struct DiskBudget {
     state: Mutex<State>,
     /// With the origin of its clock.
     process_budget: OnceLock<(Budget, Instant)>,
+    merge_thread_setup: fn(),
 }
 
 impl Default for DiskBudget {
@@ -51,7 +52,17 @@ impl DiskBudget {
         assert!(store_count > 0, "a budget needs store_count of at least 1");
         let now = Instant::now();
         let state = Mutex::new(State { repaid_at: now, clients_active_until: now });
-        Self { store_count: AtomicU64::new(store_count as u64), state, process_budget: OnceLock::new() }
+        let store_count = AtomicU64::new(store_count as u64);
+        Self { store_count, state, process_budget: OnceLock::new(), merge_thread_setup: || {} }
+    }
+
+    /// Makes each merge thread of the stores call `merge_thread_setup` when it starts.
+    pub fn with_merge_thread_setup(self, merge_thread_setup: fn()) -> Self {
+        Self { merge_thread_setup, ..self }
+    }
+
+    pub(crate) fn prepare_merge_thread(&self) {
+        (self.merge_thread_setup)();
     }
 
     /// Makes the stores charge `budget` from now on, whose clock was zero at `origin`. Only the first call has an effect.

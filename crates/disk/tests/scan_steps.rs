@@ -2,6 +2,9 @@
 
 mod interception;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use bytes::Bytes;
 use coppicedb_disk::{TableIo, open_disk};
 use coppicedb_model::{Direction, Key, KeyRange};
@@ -79,22 +82,59 @@ fn test_store_matches_the_model_with_any_limit_of_work() {
 }
 
 #[test]
-fn test_scan_beyond_the_last_key_does_not_read_large_metadata() {
-    let directory = tempfile::tempdir().unwrap();
-    let disk = open_disk(directory.path(), directory.path(), 1 << 20, TableIo::Buffered, Default::default()).unwrap();
-    let engine = disk.engine;
-    engine.confirm_recovery().unwrap();
-    let metadata = vec![7; 2 << 20];
-    // These are enough checkpoints for merges.
-    for number in 0..30u32 {
-        let mut changes = WriteBuffer::default();
-        changes.put(SPACE, &number.to_be_bytes(), b"value");
-        engine.write_checkpoint(&changes, &metadata).unwrap();
-        for direction in [Direction::Forward, Direction::Backward] {
-            let step = engine.scan_step(SpaceId(2), &KeyRange::ALL, direction, 1 << 20, &mut |_, _| true).unwrap();
-            assert!(step.work < 1_000, "number={number}, direction={direction:?}, work={}", step.work);
+fn test_scan_beyond_the_last_key_does_not_read_large_metadata_or_values() {
+    const LARGE_BYTES: usize = 2 << 20;
+    // `ScanStep::work` omits the first block of each table, so the test also counts the bytes that the kernel returns.
+    let read_bytes = Arc::new(AtomicU64::new(0));
+    let counter = Arc::clone(&read_bytes);
+    let count_bytes = move |call: &interception::Call| {
+        if call.thread_name != "merge" && !interception::is_scrubber_read(call) {
+            counter.fetch_add(call.arguments[2], Ordering::SeqCst);
         }
-        assert_eq!(engine.find_space(SpaceId(2)).unwrap(), None);
-    }
-    assert_eq!(engine.read_metadata().unwrap().as_deref(), Some(&metadata[..]));
+        None
+    };
+    interception::intercept_calls(libc::SYS_pread64, count_bytes, || {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let engine = open_disk(path, path, 1 << 20, TableIo::Buffered, Default::default()).unwrap().engine;
+        engine.confirm_recovery().unwrap();
+        let metadata = vec![7; LARGE_BYTES];
+        let mut large_value = vec![0; LARGE_BYTES];
+        fastrand::Rng::with_seed(0).fill(&mut large_value);
+        let scan_range = |space, range: &KeyRange, direction| {
+            read_bytes.store(0, Ordering::SeqCst);
+            let mut key_count = 0;
+            let mut count_key = |_: &[u8], _: &[u8]| {
+                key_count += 1;
+                true
+            };
+            let step = engine.scan_step(space, range, direction, 1 << 20, &mut count_key).unwrap();
+            (key_count, step.work, read_bytes.load(Ordering::SeqCst))
+        };
+        // These are enough checkpoints for merges.
+        for number in 0..30u32 {
+            let mut changes = WriteBuffer::default();
+            changes.put(SPACE, &number.to_be_bytes(), b"value");
+            if number == 15 {
+                changes.put(SpaceId(3), b"large", &large_value);
+            }
+            engine.write_checkpoint(&changes, &metadata).unwrap();
+            let later_keys = KeyRange { start: Key::copy_from_slice(&(number + 1).to_be_bytes()), ..KeyRange::ALL };
+            for (space, range) in [(SPACE, &later_keys), (SpaceId(2), &KeyRange::ALL), (SpaceId(4), &KeyRange::ALL)] {
+                for direction in [Direction::Forward, Direction::Backward] {
+                    let (key_count, work, size_bytes) = scan_range(space, range, direction);
+                    assert!(
+                        key_count == 0 && work < 1_000 && size_bytes < 64 << 10,
+                        "number={number}, {space:?}, {direction:?}: key_count={key_count}, work={work}, \
+                         size_bytes={size_bytes}"
+                    );
+                }
+            }
+            assert_eq!(engine.find_space(SpaceId(2)).unwrap(), (number >= 15).then_some(SpaceId(3)));
+            assert_eq!(engine.find_space(SpaceId(4)).unwrap(), None);
+        }
+        let (key_count, _, size_bytes) = scan_range(SpaceId(3), &KeyRange::ALL, Direction::Forward);
+        assert!(key_count == 1 && size_bytes >= LARGE_BYTES as u64, "key_count={key_count}, size_bytes={size_bytes}");
+        assert_eq!(engine.read_metadata().unwrap().as_deref(), Some(&metadata[..]));
+    });
 }

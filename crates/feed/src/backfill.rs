@@ -9,11 +9,13 @@ use crate::reads::IndexAddress;
 use crate::tasks::{POLL_INTERVAL, run_feed_tasks};
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{CatalogRequest, ClientRequest, FeedRecord, FeedRequest, FeedResponse};
-use futures_util::future::{join_all, select};
+use futures_util::future::{join, join_all, select};
 use std::cell::{Cell, RefCell};
 use std::{pin::pin, time::Duration};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The first page waits for at most 15 s until the index is spread.
+const MAX_SPREAD_POLL_COUNT: u32 = 300;
 
 /// Runs every unfinished backfill while `is_coordinator` holds.
 pub(crate) async fn run_backfills(host: &impl FeedHost, is_coordinator: &Cell<bool>) {
@@ -36,6 +38,12 @@ struct Backfill<'a, H> {
 impl<H: FeedHost> Backfill<'_, H> {
     /// Never returns, because it repeats its last request until the node's map shows the result.
     async fn fill_index(&self) {
+        // An empty range migrates at once, and one that receives a backfill hardly at all.
+        let is_spreading =
+            || self.host.get_map().tables.get(&self.address.feed_id).is_some_and(|table| table.is_spreading());
+        for _ in (0..MAX_SPREAD_POLL_COUNT).take_while(|_| is_spreading()) {
+            self.host.sleep_for(POLL_INTERVAL).await;
+        }
         let save_progress = async {
             loop {
                 self.host.sleep_for(SAVE_INTERVAL).await;
@@ -73,17 +81,22 @@ impl<H: FeedHost> Backfill<'_, H> {
         map.settings.migration_rate as f64 * (process_count.max(1) as f64 / range_count.max(1) as f64).min(1.0)
     }
 
+    /// The pause for a page runs beside the next request, so that the time of a request does not lower the rate.
     async fn fill_range(&self, range: &RefCell<KeyRange>) {
+        let mut pause = Duration::ZERO;
         while !range.borrow().is_empty() {
             let request = FeedRequest::Backfill { feed_id: self.address.feed_id, range: range.borrow().clone() };
-            let pause = match call_group(self.host, None, request).await {
+            let (result, ()) = join(call_group(self.host, None, request), self.host.sleep_for(pause)).await;
+            pause = match result {
                 Ok(FeedResponse::Backfilled { next_key, size_bytes }) => {
                     range.borrow_mut().start = next_key;
                     Duration::from_secs_f64(size_bytes as f64 / self.compute_range_rate())
                 }
-                _ => POLL_INTERVAL,
+                _ => {
+                    self.host.sleep_for(POLL_INTERVAL).await;
+                    Duration::ZERO
+                }
             };
-            self.host.sleep_for(pause).await;
         }
     }
 }

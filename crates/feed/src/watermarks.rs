@@ -141,7 +141,7 @@ impl WatermarkTracker {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
     use coppicedb_protocol::{FeedBarrier, FeedDefinition, FeedSchema, GroupRecord, StreamSchema, StreamViewType};
@@ -149,7 +149,7 @@ mod tests {
     const FEED: TableId = TableId(2);
     const FEED_VERSION: u64 = 5;
 
-    fn build_map(group_count: u32, end: Option<FeedBarrier>) -> ClusterMap {
+    pub(crate) fn build_map(group_count: u32, end: Option<FeedBarrier>) -> ClusterMap {
         let mut map = ClusterMap { version: 9, ..ClusterMap::default() };
         for id in (1..=group_count).map(GroupId) {
             map.groups.insert(id, GroupRecord { id, members: Vec::new(), target_members: Vec::new(), is_active: true });
@@ -190,7 +190,7 @@ mod tests {
         map
     }
 
-    fn build_mark(sequence: u64) -> FeedMark {
+    pub(crate) fn build_mark(sequence: u64) -> FeedMark {
         let sequence = Timestamp(sequence);
         FeedMark { sequence, closed: sequence, map_version: 9, feed_version: FEED_VERSION, ..FeedMark::default() }
     }

@@ -21,6 +21,8 @@ use std::time::Duration;
 
 /// A response is held for at most this long.
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// A shard whose process sheds batch writes still admits them at this rate, so that no load stops for good.
+const MIN_BATCH_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 /// The timers of an idle thread are late by up to this much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -87,20 +89,31 @@ pub(crate) struct ShardBudget {
     /// The peers whose stores are near their backlog limits, as of the last report to the budget.
     backlogged_peer_ids: Vec<NodeId>,
     next_report_at: MonotonicTime,
+    /// When the minimum rate permits the next batch write.
+    next_batch_write_at: MonotonicTime,
 }
 
 impl ShardBudget {
     pub fn new(budget: Budget) -> Self {
-        let (observation, next_report_at) = Default::default();
-        Self { budget, observation, backlogged_peer_ids: Vec::new(), next_report_at }
+        let (observation, next_report_at, next_batch_write_at) = Default::default();
+        Self { budget, observation, backlogged_peer_ids: Vec::new(), next_report_at, next_batch_write_at }
     }
 
-    /// Returns whether a leader must refuse batch writes, because its own store or that of one of its group's
-    /// `member_ids` is near the backlog at which the foreground's writes would wait.
-    pub fn should_shed_batch_writes(&self, member_ids: &[NodeId], now: MonotonicTime) -> bool {
+    /// Returns whether a leader may execute the batch write `request`. It must not if its own store or that of one of
+    /// its group's `member_ids` is near the backlog at which the foreground's writes would wait.
+    pub fn admit_batch_write(&mut self, request: &GroupRequest, member_ids: &[NodeId], now: MonotonicTime) -> bool {
         let has_backlogged_member = self.backlogged_peer_ids.iter().any(|node_id| member_ids.contains(node_id));
-        self.budget.should_shed_writes(now.into())
-            || (has_backlogged_member && self.budget.is_foreground_active(now.into()))
+        if has_backlogged_member && self.budget.is_foreground_active(now.into()) {
+            return false;
+        }
+        if self.budget.should_shed_writes(now.into()) {
+            if now < self.next_batch_write_at {
+                return false;
+            }
+            let seconds = get_encoded_bytes(request) as f64 / MIN_BATCH_BYTES_PER_SECOND;
+            self.next_batch_write_at = now + Duration::from_secs_f64(seconds);
+        }
+        true
     }
 
     /// Counts a request that the shard sends or executes, if a client waits for it and it is no bulk request.
@@ -165,7 +178,7 @@ impl HeldResponses {
 impl Node {
     /// Takes the delays of this turn, and reports to the budget when that is due.
     pub(crate) fn observe_foreground(&mut self, timer_lateness: Duration) {
-        let ShardBudget { budget, observation, backlogged_peer_ids, next_report_at } = &mut self.peers.budget;
+        let ShardBudget { budget, observation, backlogged_peer_ids, next_report_at, .. } = &mut self.peers.budget;
         if !timer_lateness.is_zero() {
             observation.record_delay(timer_lateness.saturating_sub(TIMER_RESOLUTION));
         }

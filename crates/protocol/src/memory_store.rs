@@ -1,6 +1,6 @@
 //! An unreplicated [`GroupStore`], for tests of the logic that runs on a leader.
 
-use crate::{Column, Effect, GroupStore, LogIndex, MonotonicTime, Term, get_encoded_bytes};
+use crate::{Column, Effect, GroupStore, LogIndex, MonotonicTime, RequestId, ScanRequest, Term, get_encoded_bytes};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use std::collections::BTreeMap;
@@ -17,6 +17,8 @@ pub struct MemoryGroupStore {
     pub is_disk_full: bool,
     /// The calls of [`GroupStore::scan`] so far. Each is a seek in a real store.
     pub scan_count: usize,
+    /// The request of each [`GroupStore::prefetch_range`] so far. None has to wait.
+    pub prefetched_scans: Vec<ScanRequest>,
     columns: [BTreeMap<Key, Bytes>; Column::COUNT as usize],
     write_index: LogIndex,
     term: Term,
@@ -46,6 +48,11 @@ impl MemoryGroupStore {
 impl GroupStore for MemoryGroupStore {
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
         self.get_column(column).get(key).cloned()
+    }
+
+    fn prefetch_range(&mut self, _: Column, request: &ScanRequest, _: fn(&[u8]) -> usize, _: RequestId) -> bool {
+        self.prefetched_scans.push(request.clone());
+        false
     }
 
     fn scan(

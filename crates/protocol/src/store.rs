@@ -89,8 +89,15 @@ pub trait GroupStore {
         false
     }
 
-    /// Like [`Self::prefetch_values`], for the entries of a scan.
-    fn prefetch_range(&mut self, _column: Column, _request: &ScanRequest, _request_id: RequestId) -> bool {
+    /// Like [`Self::prefetch_values`], for the entries of a scan. `measure_value` returns what a value counts towards
+    /// the size limit of `request`.
+    fn prefetch_range(
+        &mut self,
+        _column: Column,
+        _request: &ScanRequest,
+        _measure_value: fn(&[u8]) -> usize,
+        _request_id: RequestId,
+    ) -> bool {
         false
     }
 

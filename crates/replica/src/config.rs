@@ -35,6 +35,8 @@ pub struct ReplicaConfig {
     pub budget: Budget,
     /// The rate at which the node sends old log entries to lagging followers, on top of twice their groups' write rate.
     pub catch_up_bytes_per_second: u64,
+    /// Bulk writes wait for a follower that lags by between 8 and 32 times this size. It must be positive.
+    pub lag_step_bytes: usize,
 }
 
 impl Default for ReplicaConfig {
@@ -53,6 +55,7 @@ impl Default for ReplicaConfig {
             snapshot_bytes_per_second: 64 << 20,
             budget: Budget::default(),
             catch_up_bytes_per_second: 2 << 20,
+            lag_step_bytes: 4 << 20,
         }
     }
 }

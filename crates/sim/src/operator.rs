@@ -7,11 +7,12 @@ use anyhow::{Result, bail, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, ClusterStatus, GroupHealth};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, GroupId,
-    LEDGER_TABLE_NAME, NodeId, NodeState, PartitionKind, TableChange, TableRecord, TableSettings, UNKNOWN_TRY_NUMBER,
+    CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse, ClusterMap, LEDGER_TABLE_NAME, NodeId,
+    NodeState, PartitionKind, TableChange, TableRecord, TableSettings, UNKNOWN_TRY_NUMBER,
 };
 use futures::channel::oneshot;
 
+use crate::placement::{compute_replica_count, is_staying};
 use crate::profile::{choose_duration, choose_magnitude};
 use crate::simulation::Simulation;
 use crate::workloads::build_schema;
@@ -20,7 +21,6 @@ use coppicedb_node::REQUEST_TIMEOUT;
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(300);
 pub(crate) const REPLICA_COUNT: usize = 3;
-const LARGE_CONTROLLER_REPLICA_COUNT: usize = 5;
 /// A status can be stale for an election timeout, so full replication must last for this many polls.
 const STABLE_POLL_COUNT: u32 = 5;
 /// A node with an old disk is declared lost once it has been awaited, while it answers, in this many polls.
@@ -150,16 +150,18 @@ impl Simulation {
     }
 
     fn is_fully_replicated(&self, status: &ClusterStatus) -> bool {
+        let nodes = status.nodes.iter().filter(|node| !node.is_gateway_only && is_staying(node.state));
+        let machines = nodes.map(|node| (node.zone.as_str(), node.machine.as_str()));
         status.groups.iter().all(|group| {
             group.health == GroupHealth::Healthy
                 && group.waiting_for.is_empty()
-                && is_replica_count_valid(group.id, group.healthy_members.len())
+                && group.healthy_members.len() == compute_replica_count(group.id, machines.clone())
                 && group.members.iter().all(|&node_id| self.get_world().find_machine(node_id).is_some())
                 && self.is_spread(&group.members)
         })
     }
 
-    /// Waits until every group has three healthy replicas. It removes a node only if the status shows that a rejoin or
+    /// Waits until every group has all its replicas, and healthy. It removes a node only if the status shows that a rejoin or
     /// a repair waits, and the node's data is gone: its directory was erased, or `restored_machine`'s old disk lacks a
     /// replica.
     pub async fn wait_until_replicated(&self, restored_machine: Option<MachineIndex>) {
@@ -214,8 +216,4 @@ impl Simulation {
             self.wait_until_replicated(None).await;
         }
     }
-}
-
-pub(crate) fn is_replica_count_valid(group_id: GroupId, count: usize) -> bool {
-    count == REPLICA_COUNT || (group_id == GroupId::CONTROLLER && count == LARGE_CONTROLLER_REPLICA_COUNT)
 }

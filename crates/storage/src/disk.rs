@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
 
-use crate::{DamageId, DamagedRange, EngineImport, Export, SpaceId, StorageError, Visitor, WriteBuffer};
+use crate::{DamageId, DamagedRange, EngineImport, Export, ScanExtent, SpaceId, StorageError, Visitor, WriteBuffer};
 
 /// Alignment of the offset, length and memory address of every [`File`] transfer, as direct I/O requires.
 pub const BLOCK_BYTES: usize = 4096;
@@ -238,6 +238,17 @@ pub trait Engine: EngineReader {
     /// Returns `None` if the caller must scan instead. Only a read that may not pause can have visited entries by then.
     fn read_range(&self, _: SpaceId, _: &KeyRange, _: ReadAhead, _: &mut Visitor<'_>) -> Option<ScanStep> {
         None
+    }
+    /// Like [`EngineReader::scan_step`], for a visitor that will stop at about the limits of `extent`. An engine can
+    /// wait for the disk once for all of those entries.
+    fn scan_extent(
+        &self,
+        space: SpaceId,
+        extent: &ScanExtent,
+        max_work: usize,
+        visit: &mut Visitor<'_>,
+    ) -> Result<ScanStep, StorageError> {
+        self.scan_step(space, &extent.range, extent.direction, max_work, visit)
     }
     /// Applies `changes` and stores `metadata`, atomically and durably. Repeating a failed call is harmless.
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError>;

@@ -59,6 +59,15 @@ pub enum IndexReads {
     Consistent,
 }
 
+/// The `StreamViewType` of the tables' streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum StreamView {
+    /// `KEYS_ONLY`.
+    KeysOnly,
+    /// `NEW_AND_OLD_IMAGES`.
+    BothImages,
+}
+
 /// A part of a benchmark that can run alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Phase {
@@ -124,12 +133,18 @@ pub struct BenchArguments {
     /// Adds two queries of that index, for the owner of an item, to every 100 requests of `purlane` and `viral`.
     #[arg(long, env = "COPPICE_BENCH_INDEX_READS", requires = "index")]
     pub index_reads: Option<IndexReads>,
+    /// Gives the tables a stream in the create phase, and consumes it in the run phase to measure its lag.
+    #[arg(long, env = "COPPICE_BENCH_STREAM")]
+    pub stream: Option<StreamView>,
     /// Drops the reads of `purlane` and `viral`.
     #[arg(long, env = "COPPICE_BENCH_WRITES_ONLY")]
     pub writes_only: bool,
     /// Items per request of `load` and of the fill phase; 1 sends PutItem.
     #[arg(long, env = "COPPICE_BENCH_BATCH_SIZE", default_value_t = 25, value_parser = value_parser!(u8).range(1..=25))]
     pub batch_size: u8,
+    /// The Unix time after which the fill phase writes no further items. The least popular players then stay empty.
+    #[arg(long, env = "COPPICE_BENCH_FILL_DEADLINE")]
+    pub fill_deadline: Option<u32>,
     /// Open loop: requests per second over all processes. A list runs one step per rate [default: closed loop].
     #[arg(long, env = "COPPICE_BENCH_RATE", value_delimiter = ',', value_parser = parse_rate)]
     pub rate: Vec<f64>,
@@ -238,8 +253,10 @@ impl BenchArguments {
         let has_purlane_mix = matches!(workload, Workload::Purlane | Workload::Viral);
         ensure!(!self.writes_only || has_purlane_mix, "--writes-only does not apply to workload={name}");
         ensure!(self.index_reads.is_none() || has_purlane_mix, "--index-reads does not apply to workload={name}");
+        ensure!(self.stream.is_none() || workload != Workload::History, "--stream does not apply to workload={name}");
         let is_game = has_purlane_mix || workload == Workload::HotItem;
         ensure!(!self.write_ahead || is_game, "--write-ahead does not apply to workload={name}");
+        ensure!(self.fill_deadline.is_none() || is_game, "--fill-deadline does not apply to workload={name}");
         let has_write_rate = !self.write_rate.is_empty();
         ensure!(!has_write_rate || workload != Workload::History, "--write-rate does not apply to workload={name}");
         let step_count = self.rate.len() + self.write_rate.len();
@@ -278,6 +295,11 @@ impl BenchArguments {
     /// Returns the number of generator threads in all processes.
     pub(crate) fn get_shard_count(&self) -> u32 {
         self.process_count * self.get_thread_count()
+    }
+
+    /// Returns `--concurrency` if it applies to the fill and the verification, because there is no run phase.
+    pub(crate) fn get_unmeasured_concurrency(&self) -> Option<u32> {
+        self.concurrency.filter(|_| !self.phases.contains(&Phase::Run))
     }
 
     pub(crate) fn get_concurrency(&self) -> u32 {

@@ -21,12 +21,13 @@ pub mod history;
 mod history_traffic;
 mod report;
 mod schedule;
+mod stream_consumer;
 mod threads;
 mod timer;
 
-pub use arguments::{BenchArguments, IndexKind, IndexReads, Phase, Variant, Workload};
+pub use arguments::{BenchArguments, IndexKind, IndexReads, Phase, StreamView, Variant, Workload};
 pub use bench::{Progress, run_bench, run_bench_with_progress};
 pub use report::{
-    ErrorCounts, Headline, HistorySummary, Latencies, RequestClass, StepSummary, Summary, TimelineEntry, Verification,
-    Violations,
+    ErrorCounts, Headline, HistorySummary, Latencies, RequestClass, StepSummary, StreamSummary, Summary, TimelineEntry,
+    Verification, Violations,
 };

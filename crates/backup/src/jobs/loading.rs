@@ -17,6 +17,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// The chunks that one task has in flight.
 const CHUNK_CONCURRENCY: usize = 4;
+/// Beside the foreground, a chunk has this fraction of its usual size.
+const SMALL_CHUNK_DIVISOR: usize = 8;
 /// A compaction or a move can free space within this time.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// The empty ranges that leave one group at once.
@@ -113,6 +115,13 @@ pub(crate) async fn send_load(host: &impl Host, request: ArchiveRequest) -> Resu
     Err(BackupError::Permanent(message))
 }
 
+/// Returns the size of the next loads. Clients' writes wait behind a whole chunk in each connection, turn and log. See
+/// `journal/decisions/1041-bulk-work-measured.md`.
+pub(crate) fn select_chunk_bytes(host: &impl Host) -> u64 {
+    let divisor = if host.is_foreground_active() { SMALL_CHUNK_DIVISOR } else { 1 };
+    host.get_config().get_chunk_bytes().div_ceil(divisor) as u64
+}
+
 /// Stores `items`, which are in key order.
 pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item = (Key, Item)>) -> Result<()> {
     let load_chunk = async |mut items: Vec<(Key, Item)>| {
@@ -128,7 +137,7 @@ pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item =
         }
         Ok(())
     };
-    let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
+    let chunk_bytes = select_chunk_bytes(host);
     let chunks = divide_into_batches(items, chunk_bytes, |(key, item)| (key.len() + item.as_bytes().len()) as u64);
     stream::iter(chunks).map(load_chunk).buffer_unordered(CHUNK_CONCURRENCY).try_collect().await
 }

@@ -9,6 +9,9 @@ use std::{cell::Cell, time::Duration};
 const MEMORY_PER_INPUT_BYTE: u64 = 4;
 /// A task's input is up to this multiple of the planned size, since blocks overlap its range.
 const MAX_INPUT_FACTOR: u64 = 3;
+/// Beside the foreground, tasks start at this rate of input. Each first reads and decodes its input without a pause, and
+/// the threads of several would together take most of a core.
+const START_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 async fn reserve_memory(host: &impl Host, get_size_bytes: impl Fn() -> Option<u64>) -> Result<u64> {
@@ -29,6 +32,8 @@ pub(crate) async fn fetch_task_bytes(host: &impl Host) -> Result<u64> {
 #[derive(Default)]
 pub(crate) struct TaskMemory {
     used_bytes: Cell<u64>,
+    /// The monotonic time at which the next task may start beside the foreground.
+    next_start_at: Cell<Duration>,
 }
 
 impl TaskMemory {
@@ -41,9 +46,12 @@ impl TaskMemory {
     ) -> Result<T> {
         let size_bytes = input_bytes * MEMORY_PER_INPUT_BYTE;
         let limit_bytes = reserve_memory(host, || None).await?;
-        while self.used_bytes.get() > 0 && self.used_bytes.get() + size_bytes > limit_bytes {
+        let is_early = || host.is_foreground_active() && host.read_monotonic_clock() < self.next_start_at.get();
+        while self.used_bytes.get() > 0 && (self.used_bytes.get() + size_bytes > limit_bytes || is_early()) {
             host.sleep(POLL_INTERVAL).await;
         }
+        let start_interval = Duration::from_secs_f64(input_bytes as f64 / START_BYTES_PER_SECOND);
+        self.next_start_at.set(host.read_monotonic_clock() + start_interval);
         let publish_usage = || reserve_memory(host, || Some(self.used_bytes.get()));
         self.used_bytes.update(|used_bytes| used_bytes + size_bytes);
         let result = async { publish_usage().await.map(|_| work)?.await }.await;

@@ -9,7 +9,7 @@ use crate::cluster::requests::create_response_error;
 use crate::format::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
 use crate::format::manifest::{ChainLink, RestorePoint, read_manifest_chain};
 use crate::jobs::job::Progress;
-use crate::jobs::loading::send_load;
+use crate::jobs::loading::{select_chunk_bytes, send_load};
 use crate::jobs::replay::ArchivedPoint;
 use crate::jobs::task::JobTask;
 use crate::{Archive, BackupError, Host, Result};
@@ -45,7 +45,7 @@ pub(crate) async fn load_tokens(
 ) -> Result<()> {
     let can_use_reserve = tokens.len().saturating_mul(part_count) <= MAX_RESERVE_TOKEN_COUNT;
     tokens.sort_unstable_by_key(|token| (token.position.clone(), Reverse((token.timestamp, token.expiry))));
-    let chunk_bytes = host.get_config().get_chunk_bytes() as u64;
+    let chunk_bytes = select_chunk_bytes(host);
     for mut tokens in divide_into_batches(tokens, chunk_bytes, |token| size_of_val(token) as u64) {
         while !tokens.is_empty() {
             match send_load(host, ArchiveRequest::LoadTokens { tokens: tokens.clone(), source_time, can_use_reserve })

@@ -72,6 +72,25 @@ impl Controller {
         self.raise_feed_version();
     }
 
+    fn change_hidden_table(&mut self, feed_id: TableId, change_settings: impl FnOnce(&mut TableSettings)) {
+        let mut hidden_table = (*self.state.get_map().tables[&feed_id]).clone();
+        change_settings(&mut hidden_table.settings);
+        self.state.put_table(hidden_table);
+    }
+
+    /// Returns the throughput for which a new index of `source` is spread: that of `source`, or more for a backfill, which
+    /// would otherwise deliver all entries to one group. The size of the cluster's data bounds that of `source`.
+    fn plan_index_throughput(&self, source: &TableRecord, is_backfilling: bool) -> Option<WarmThroughput> {
+        let limits = self.state.get_map().get_split_limits(source.id);
+        let size_bytes: u64 = self.observations.groups.values().map(|group| group.load.size_bytes).sum();
+        let leaf_count = if is_backfilling { size_bytes / limits.size_bytes.max(1) } else { 0 };
+        let backfill_rate = leaf_count.min(MAX_BACKFILL_RANGE_COUNT as u64) * u64::from(limits.write_rate);
+        let (read_rate, write_rate) =
+            source.settings.warm_throughput.map_or((0, 0), |warm| (warm.read_rate, warm.write_rate));
+        let write_rate = write_rate.max(backfill_rate);
+        (read_rate > 0 || write_rate > 0).then_some(WarmThroughput { read_rate, write_rate, is_spreading: true })
+    }
+
     /// Divides the keys of `table_id` into the ranges that a backfill reads concurrently.
     fn plan_backfill(&self, table_id: TableId) -> Vec<KeyRange> {
         let range_count = self.state.get_map().iterate_active_data_groups().count().clamp(1, MAX_BACKFILL_RANGE_COUNT);
@@ -89,10 +108,16 @@ impl Controller {
             let is_listed = table.settings.indexes.iter().any(|index| index.feed_id == feed.id);
             if feed.get_stream().is_none() && (table.is_deleting || !is_listed) {
                 self.delete_feed(feed.id);
-            } else if previous.is_some_and(|previous| previous.settings.split_limits != table.settings.split_limits) {
-                let mut hidden_table = (*self.state.get_map().tables[&feed.id]).clone();
-                hidden_table.settings.split_limits = table.settings.split_limits;
-                self.state.put_table(hidden_table);
+                continue;
+            }
+            if previous.is_some_and(|previous| previous.settings.split_limits != table.settings.split_limits) {
+                self.change_hidden_table(feed.id, |settings| settings.split_limits = table.settings.split_limits);
+            }
+            let throughput = table.settings.warm_throughput;
+            if feed.get_stream().is_none()
+                && previous.is_some_and(|previous| previous.settings.warm_throughput != throughput)
+            {
+                self.change_hidden_table(feed.id, |settings| settings.warm_throughput = throughput);
             }
         }
         let source = table.clone();
@@ -101,7 +126,8 @@ impl Controller {
             let definition = FeedDefinition { table_id: source.id, name, schema, parent_id: None };
             index.is_backfilling = previous.is_some();
             let unfilled_ranges = if index.is_backfilling { self.plan_backfill(source.id) } else { Vec::new() };
-            let feed = self.add_feed(&source, definition, source.created_unix_ms, None);
+            let throughput = self.plan_index_throughput(&source, index.is_backfilling);
+            let feed = self.add_feed(&source, definition, source.created_unix_ms, throughput);
             index.feed_id = feed.id;
             self.put_feed(FeedRecord { unfilled_ranges, ..feed });
         }
@@ -123,6 +149,8 @@ impl Controller {
             tracing::info!(table = table.name, index = feed.definition.name, "index backfilled");
             let index = table.settings.indexes.iter_mut().find(|index| index.feed_id == feed_id);
             index.into_iter().for_each(|index| index.is_backfilling = false);
+            // The leaves that only the backfill needed may merge again.
+            self.change_hidden_table(feed_id, |settings| settings.warm_throughput = table.settings.warm_throughput);
             self.state.put_table(table);
         }
         self.put_feed(FeedRecord { unfilled_ranges, ..(*feed).clone() });

@@ -91,7 +91,7 @@ impl NodeSlot {
 pub(super) struct Cost {
     /// For each [`DomainLevel`], the members in the same domain.
     pub conflicts: [usize; 3],
-    /// The volume has no room to grow. Only a replica without items is admitted to it.
+    /// The volume has no room to grow, now or after the planned moves. Only a replica without items is admitted to it.
     pub lacks_space: bool,
     pub is_degraded: bool,
     pub peer_excess: usize,
@@ -335,7 +335,7 @@ impl<'a> Layout<'a> {
         }
         Cost {
             conflicts: DomainLevel::ALL.map(|level| self.count_conflicts(level, node, members)),
-            lacks_space: !slot.disk.has_space_for(0),
+            lacks_space: slot.reported_disk.iter().chain([&slot.disk]).any(|disk| !disk.has_space_for(0)),
             is_degraded: slot.is_degraded,
             peer_excess,
             is_at_move_limit: slot.incoming_count >= MAX_MOVE_COUNT,

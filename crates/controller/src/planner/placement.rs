@@ -173,13 +173,14 @@ impl GroupPlan<'_> {
         }
     }
 
-    /// Removes the members that the controller of a cluster that has shrunk no longer needs.
+    /// Removes the members that the controller of a cluster that has shrunk no longer needs. A leaving member that is
+    /// alone in its failure domain stays, until a replacement keeps that domain.
     fn remove_surplus_members(&mut self, layout: &mut Layout<'_>) {
         while self.record.id == GroupId::CONTROLLER && self.target.len() > self.replica_count.max(REPLICA_COUNT) {
             let get_rank = |&node: &NodeIndex| {
                 let others = Vec::from_iter(self.target.iter().copied().filter(|&member| member != node));
                 let slot = &layout.nodes[node];
-                (slot.is_leaving, layout.compute_cost(node, &others).conflicts, !slot.is_up, node != self.leader)
+                (layout.compute_cost(node, &others).conflicts, slot.is_leaving, !slot.is_up, node != self.leader)
             };
             let node = self.target.iter().copied().max_by_key(get_rank).expect("the target has several members");
             self.remove_member(layout, node);

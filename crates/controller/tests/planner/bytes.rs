@@ -57,6 +57,22 @@ fn test_equal_volumes_fill_evenly_with_four_or_five_replicas_each() {
     }
 }
 
+#[test]
+fn test_leaves_relieve_a_volume_although_none_of_its_groups_is_large() {
+    check_models(&[24], 3, |model, case| {
+        let leaf = Leaf::new(1.0, LEAF_BYTES);
+        fill_groups(model, leaf, 60);
+        let node_id = model.map.groups[&GroupId(1)].members[0];
+        for (group_id, leaves) in &mut model.leaves {
+            if model.map.groups[group_id].members.contains(&node_id) {
+                leaves.extend([leaf; 14]);
+            }
+        }
+        let capacities = model.map.nodes.keys().map(|&node_id| (node_id, 20 << 30)).collect();
+        assert_stable_fill(model, &capacities, 1.1 * compute_mean_fraction(model, &capacities), case);
+    });
+}
+
 /// Gives the nodes of each zone `capacities_gib` in turn.
 fn assign_capacities(model: &Model, capacities_gib: &[u64]) -> BTreeMap<NodeId, u64> {
     let mut nodes = Vec::from_iter(model.map.nodes.values());

@@ -1,7 +1,8 @@
 //! No repair, drain or balance lowers a group's tolerance of the loss of a zone, a machine or a process.
 
 use crate::model::Model;
-use coppicedb_protocol::{GroupRecord, NodeId, NodeRecord, NodeState};
+use crate::spread::{assert_five_replicas_are_spread, is_large_cluster};
+use coppicedb_protocol::{GroupId, GroupRecord, NodeId, NodeRecord, NodeState};
 use std::collections::BTreeSet;
 
 type GetDomain = fn(&NodeRecord) -> String;
@@ -32,7 +33,16 @@ fn count_domains(model: &Model, group: &GroupRecord, get_domain: GetDomain) -> u
 #[track_caller]
 fn assert_domain_count(model: &Model, get_domain: GetDomain, expected_count: usize) {
     for group in model.map.groups.values() {
-        assert_eq!(count_domains(model, group, get_domain).min(3), expected_count, "{group:?}");
+        let domain_count = count_domains(model, group, get_domain);
+        if group.id == GroupId::CONTROLLER && is_large_cluster(model) {
+            assert_five_replicas_are_spread(model, "five replicas");
+            assert_eq!(domain_count.min(3), expected_count, "{group:?}");
+        } else {
+            assert!(
+                group.members.len() <= 3 && domain_count == expected_count,
+                "expected_count={expected_count}, {group:?}"
+            );
+        }
     }
 }
 

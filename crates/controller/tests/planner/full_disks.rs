@@ -102,3 +102,47 @@ fn test_new_machine_replaces_a_colocated_copy_instead_of_a_full_voter() {
     (observation.is_healthy, observation.full_voters) = (false, vec![target[1]]);
     assert_eq!(find_new_target(&model, GroupId(1)), Some(vec![target[0], target[1], spare_node]));
 }
+
+/// Returns how often an empty group is moved onto a node with a full disk, while the replicas of `size_bytes` that leave
+/// this node are still being copied.
+fn count_moves_to_full_node(size_bytes: u64) -> usize {
+    let mut model = Model::new(1, 300, 3);
+    model.converge_placement();
+    let controller_members = &model.map.groups[&GroupId::CONTROLLER].members;
+    let full_node = *model.map.nodes.keys().find(|node_id| !controller_members.contains(node_id)).unwrap();
+    let hosted_groups = model.list_data_groups().filter(|group| group.members.contains(&full_node));
+    let copied_ids: Vec<_> = hosted_groups.map(|group| group.id).collect();
+    copied_ids.iter().for_each(|id| model.observations.groups.get_mut(id).unwrap().load.size_bytes = size_bytes);
+    model.observations.nodes.get_mut(&full_node).unwrap().disk = FULL_DISK;
+
+    let mut move_count = 0;
+    for _ in 0..40 {
+        for group in model.map.groups.values() {
+            let observation = model.observations.groups.get_mut(&group.id).unwrap();
+            observation.full_voters = group.members.iter().copied().filter(|&node_id| node_id == full_node).collect();
+            observation.is_healthy = observation.full_voters.is_empty();
+        }
+        for planned in plan_placement(&model.map, &model.observations) {
+            let PlacementMove::SetTarget { group_id, target_members } = planned else { continue };
+            let group = model.map.groups.get_mut(&group_id).unwrap();
+            move_count += usize::from(target_members.contains(&full_node) && !group.members.contains(&full_node));
+            if !copied_ids.contains(&group_id) {
+                group.members.clone_from(&target_members);
+            }
+            group.target_members = target_members;
+        }
+    }
+    assert!(copied_ids.iter().all(|id| !model.map.groups[id].target_members.contains(&full_node)));
+    move_count
+}
+
+#[test]
+fn test_full_node_gets_no_empty_group_while_small_replicas_leave_it() {
+    assert_eq!(count_moves_to_full_node(LEAF_BYTES), 0);
+}
+
+/// The space of the leaving replicas is free only after their copies.
+#[test]
+fn test_full_node_gets_no_empty_group_while_large_replicas_leave_it() {
+    assert_eq!(count_moves_to_full_node(4 << 30), 0);
+}

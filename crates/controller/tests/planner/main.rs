@@ -7,6 +7,7 @@ mod model;
 mod repairs;
 mod shards;
 mod slow_nodes;
+mod spread;
 mod viral_ranges;
 
 use coppicedb_controller::DiskSpace;
@@ -35,10 +36,12 @@ fn assert_spread(model: &Model, expected_zone_count: usize, case: &str) {
         assert!(nodes.clone().all(|node| node.state == NodeState::Up), "{case}: {group:?}");
         let machine_count = nodes.clone().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
         let zone_count = nodes.map(|node| &node.zone).collect::<BTreeSet<_>>().len();
-        if group.id == GroupId::CONTROLLER && group.members.len() == 5 {
-            assert!(machine_count == 5 && zone_count >= expected_zone_count, "{case}: {group:?}");
+        if group.id == GroupId::CONTROLLER && spread::is_large_cluster(model) {
+            spread::assert_five_replicas_are_spread(model, case);
+            assert_eq!(zone_count.min(3), expected_zone_count, "{case}: {group:?}");
         } else {
-            assert_eq!((machine_count, zone_count), (3, expected_zone_count), "{case}: {group:?}");
+            let counts = (group.members.len(), machine_count, zone_count);
+            assert_eq!(counts, (3, 3, expected_zone_count), "{case}: {group:?}");
         }
     }
 }

@@ -57,6 +57,10 @@ impl Host for BackupHost<'_> {
         BackupConfig::default()
     }
 
+    fn is_foreground_active(&self) -> bool {
+        self.0.get_shared_state().budget.is_foreground_active(self.read_monotonic_clock())
+    }
+
     fn get_node_id(&self) -> NodeId {
         self.0.get_node_id()
     }

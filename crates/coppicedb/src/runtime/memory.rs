@@ -3,10 +3,11 @@
 //! The first access to a huge page stalls a thread for milliseconds, and for tens of them in a virtual machine whose
 //! host has to supply the memory too. See `journal/decisions/062-page-faults.md`.
 
+use super::huge_pages::{read_huge_page_bytes, restore_huge_pages};
 use crate::process::lower_thread_priority;
 use nix::sys::resource::{UsageWho, getrusage};
 use rustix::mm::{Advice, madvise};
-use std::{fs, io, thread, time::Duration};
+use std::{fs, io, sync::mpsc, thread, time::Duration};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HEADROOM_BYTES: u64 = 96 << 20;
@@ -53,6 +54,7 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
     }
     let target_bytes = limit_bytes - limit_bytes / 16;
+    let mut purger = Purger::start(limit_bytes - limit_bytes / 20, limit_bytes - limit_bytes / 10)?;
     let run_thread = move || {
         lower_thread_priority();
         let mut previous_count = count_page_faults();
@@ -66,7 +68,7 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
             }
             if read_resident_bytes() > target_bytes {
                 has_reached_target = true;
-                return_free_memory(limit_bytes - limit_bytes / 20);
+                purger.return_free_memory();
             } else if !has_reached_target {
                 populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
             }
@@ -85,30 +87,64 @@ fn retain_freed_memory() {
     }
 }
 
-/// Returns free huge pages to the kernel, and smaller ones too if the process then still exceeds `max_bytes`. Free
-/// memory of one size class serves another only in whole chunks, so the peaks of both add up.
-fn return_free_memory(max_bytes: u64) {
-    // SAFETY: no call has a pointer argument, and any thread may make them.
-    unsafe {
-        libmimalloc_sys::mi_arenas_purge();
-        if read_resident_bytes() > max_bytes {
-            disable_huge_pages();
-            libmimalloc_sys::mi_arenas_purge();
-            #[cfg(target_env = "gnu")]
-            libc::malloc_trim(0);
+/// Returns free memory to the kernel. That of one size class serves another only in whole chunks, so the peaks of both
+/// add up.
+struct Purger {
+    /// Above this resident size, it splits huge pages.
+    max_bytes: u64,
+    /// The last purge has left more than `max_bytes`.
+    is_over_limit: bool,
+    /// Tells the thread that restores huge pages, once, whether the process had any.
+    split_sender: Option<mpsc::Sender<bool>>,
+}
+
+impl Purger {
+    /// Starts the thread that restores split huge pages up to a resident size of `restored_bytes`.
+    fn start(max_bytes: u64, restored_bytes: u64) -> io::Result<Self> {
+        let (split_sender, split_receiver) = mpsc::channel();
+        thread::Builder::new().name("huge-pages".into()).spawn(move || {
+            if split_receiver.recv() == Ok(true) {
+                restore_huge_pages(restored_bytes);
+            }
+        })?;
+        Ok(Self { max_bytes, is_over_limit: false, split_sender: Some(split_sender) })
+    }
+
+    /// Returns free huge pages, and smaller ones too if that is not enough.
+    fn return_free_memory(&mut self) {
+        // A purge skips the arenas in which nothing was freed since the previous one, whatever its page size was.
+        if !self.is_over_limit {
+            // SAFETY: the call has no pointer argument, and any thread may make it.
+            unsafe { libmimalloc_sys::mi_arenas_purge() };
+        }
+        if self.is_over_limit || read_resident_bytes() > self.max_bytes {
+            if let Some(sender) = self.split_sender.take() {
+                sender.send(read_huge_page_bytes() > 0).ok();
+            }
+            return_free_small_pages();
+            self.is_over_limit = read_resident_bytes() > self.max_bytes;
         }
     }
 }
 
-/// One live block keeps a whole huge page resident. See `journal/decisions/426-resident-memory.md`.
-fn disable_huge_pages() {
+/// Splits the huge pages that have free parts, because one live block keeps a whole one resident. See
+/// `journal/decisions/426-resident-memory.md`.
+fn return_free_small_pages() {
+    use libmimalloc_sys::{mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_get, mi_option_set};
     rustix::thread::disable_transparent_huge_pages(true).ok();
-    // SAFETY: the call only stores a number, and no other thread sets options meanwhile.
-    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB) };
+    // SAFETY: no call has a pointer argument, and no other thread sets options meanwhile.
+    unsafe {
+        let previous_kib = mi_option_get(mi_option_arena_purge_min_size);
+        mi_option_set(mi_option_arena_purge_min_size, MIN_PURGE_KIB);
+        mi_arenas_purge();
+        mi_option_set(mi_option_arena_purge_min_size, previous_kib);
+        #[cfg(target_env = "gnu")]
+        libc::malloc_trim(0);
+    }
 }
 
 /// Returns 0 without `/proc`.
-fn read_resident_bytes() -> u64 {
+pub(super) fn read_resident_bytes() -> u64 {
     let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
     let page_count = sizes.split(' ').nth(1).and_then(|count| count.parse::<u64>().ok());
     page_count.unwrap_or(0) * rustix::param::page_size() as u64
@@ -149,5 +185,36 @@ mod tests {
         // SAFETY: the range is within one page, so the kernel writes one byte.
         let status = unsafe { libc::mincore(std::ptr::without_provenance_mut(page_address), 1, &raw mut page_state) };
         assert_eq!((status, page_state & 1), (0, 1));
+    }
+
+    /// It needs a process of its own, as `cargo nextest` provides.
+    #[test]
+    fn test_split_huge_pages_are_restored_as_far_as_they_fit() {
+        const BLOCK_COUNT: usize = 1 << 17;
+        let allocate_block = || std::hint::black_box(vec![1u8; 1_000]);
+        retain_freed_memory();
+        let mut blocks: Vec<_> = std::iter::repeat_with(allocate_block).take(BLOCK_COUNT).collect();
+        let (initial_bytes, initial_huge_bytes) = (read_resident_bytes(), read_huge_page_bytes());
+        let max_bytes = initial_bytes - (8 << 20);
+        let mut purger = Purger::start(0, max_bytes).unwrap();
+        // An eighth of each huge page becomes free before each purge.
+        for eighth_index in 0..2 {
+            blocks.retain(|block| (block.as_ptr().addr() >> 18) % 8 != eighth_index);
+            purger.return_free_memory();
+        }
+        assert!(read_resident_bytes() < max_bytes - (16 << 20) && read_huge_page_bytes() <= initial_huge_bytes / 8);
+        let wait_for_huge_pages = |expected_bytes| {
+            let is_restored = (0..1_200).any(|_| {
+                thread::sleep(CHECK_INTERVAL);
+                read_huge_page_bytes() >= expected_bytes
+            });
+            assert!(is_restored, "huge_bytes={}, expected_bytes={expected_bytes}", read_huge_page_bytes());
+        };
+        wait_for_huge_pages(initial_huge_bytes / 8);
+        thread::sleep(Duration::from_secs(3));
+        assert!(read_resident_bytes() <= max_bytes && read_huge_page_bytes() <= initial_huge_bytes / 2);
+        // Ranges that are in use again need no further memory.
+        blocks.resize_with(BLOCK_COUNT, allocate_block);
+        wait_for_huge_pages(initial_huge_bytes / 4 * 3);
     }
 }

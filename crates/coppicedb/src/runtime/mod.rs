@@ -8,6 +8,7 @@
 //! | `log` | Writes and syncs the log of one shard |
 //! | `checkpoint` | Write checkpoints and prewrite log segments, at a lower priority |
 //! | `prefault` | Faults in free memory while the process grows, and returns it near the limit |
+//! | `huge-pages` | Restores the huge pages that `prefault` has split |
 //! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances connections, reloads credentials and handles signals |
 
@@ -22,6 +23,7 @@ mod core_loop;
 mod data_directory;
 pub mod feeds;
 mod history;
+mod huge_pages;
 mod index_metrics;
 mod inline_reads;
 mod job_queue;
@@ -69,7 +71,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{io, sync::Arc, thread};
-use storage_threads::StorageThreads;
+use storage_threads::{StorageThreads, prepare_merge_thread};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, LocalRuntime};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -123,7 +125,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     node_config.budget = Some(budget.clone());
     reserve_cpus(active_count, thread_count, &addresses.advertise);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
-    let disk_budget = Arc::new(DiskBudget::new(shard_count));
+    let disk_budget = Arc::new(DiskBudget::new(shard_count).with_merge_thread_setup(prepare_merge_thread));
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
     let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6, &disk_budget)?;
 
@@ -134,6 +136,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     shared.init_token_digest = cluster_key.as_ref().and_then(ClusterKey::get_init_token_digest);
     shared.api_certificate = certificate;
     shared.slow_request_filter = Some(slow_requests::SlowRequestFilter::new(options.shared.slow_request_threshold));
+    shared.budget = budget.clone();
     let shared = Arc::new(shared);
     disk_budget.set_process_budget(budget, shared.get_start_time());
     let (peer_acceptor, transports) =
@@ -303,8 +306,8 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     if !wall_clock::is_clock_trusted(options) {
         config.read_clock_error = wall_clock::read_clock_error;
-        config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     }
+    config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
     config.settings = options.shared.build_cluster_settings();
@@ -342,4 +345,23 @@ fn bind_socket(flag: &str, address: SocketAddr) -> Result<TcpSocket> {
 fn listen_on_socket(flag: &str, socket: TcpSocket) -> Result<TcpListener> {
     let address = socket.local_addr()?;
     socket.listen(LISTEN_BACKLOG).with_context(|| describe_bind_error(flag, address))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::commands::Command;
+    use clap::Parser;
+
+    #[test]
+    fn test_planner_runs_on_another_thread_if_the_clock_is_trusted() {
+        let arguments = ["coppice", "node", "--data-dir=data", "--trust-clock"];
+        let Command::Node(options) = Command::parse_from(arguments) else { unreachable!("arguments={arguments:?}") };
+        let config = build_node_config(&options, &options.resolve_addresses().unwrap(), 1 << 30);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let runtime = create_runtime().unwrap();
+        let _guard = runtime.enter();
+        (config.planner.spawn_job)(Box::new(move || sender.send(std::thread::current().id()).unwrap()));
+        assert_ne!(receiver.recv().unwrap(), std::thread::current().id());
+    }
 }

@@ -5,6 +5,7 @@ use super::history::History;
 use super::mailbox::Mailbox;
 use super::metrics::{MetricsWriter, RequestMetrics};
 use super::slow_requests::{SlowRequest, SlowRequestFilter};
+use coppicedb_budget::Budget;
 use coppicedb_controller::{AdminRequest, AdminResult};
 use coppicedb_node::{Node, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, PeerAddress};
@@ -164,6 +165,8 @@ pub struct SharedState {
     pub api_certificate: Option<Arc<ApiCertificate>>,
     pub slow_request_filter: Option<SlowRequestFilter>,
     pub history: Mutex<History>,
+    /// Its clock is the time since `started_at`.
+    pub budget: Budget,
 }
 
 impl SharedState {
@@ -191,6 +194,7 @@ impl SharedState {
             api_certificate: None,
             slow_request_filter: None,
             history: Mutex::default(),
+            budget: Budget::default(),
         }
     }
 

@@ -3,8 +3,8 @@
 use super::inline_reads::InlineReads;
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
-use crate::affinity::{join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
-use crate::process::{lower_thread_priority, shorten_time_slice};
+use crate::affinity::{has_reserved_cpus, join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
+use crate::process::{lower_thread_priority, set_batch_scheduling, shorten_time_slice};
 use coppicedb_node::Output;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
 use std::{io, sync::Arc, task::Context, thread};
@@ -20,6 +20,18 @@ const EXTRA_SCAN_THREAD_COUNT: usize = 2;
 fn prepare_prefetch_thread() {
     share_reserved_cpus();
     lower_thread_priority();
+}
+
+/// With reserved CPUs, checkpoints and merges would otherwise take up to half of the CPU of an HTTP thread. Without,
+/// a CPU is spare, or the only one is shared with other programs, beside which a lower priority would starve them.
+pub fn prepare_merge_thread() {
+    if has_reserved_cpus() {
+        set_batch_scheduling();
+    }
+}
+
+fn prepare_checkpoint_thread() {
+    if has_reserved_cpus() { set_batch_scheduling() } else { lower_thread_priority() }
 }
 
 /// The threads and their queues.
@@ -70,7 +82,7 @@ impl StorageThreads {
             workers.push(threads.spawn_worker(
                 "checkpoint",
                 &threads.checkpoint_jobs,
-                lower_thread_priority,
+                prepare_checkpoint_thread,
                 move |jobs, events| {
                     events.extend(jobs.drain(..).map(|job| worker.run(job)));
                 },

@@ -126,6 +126,22 @@ fn test_bench_verifies_and_prints_json_summary() {
 }
 
 #[test]
+fn test_bench_consumes_stream_and_reports_lag_of_each_record() {
+    let cluster = Cluster::start_default();
+    let bench = format!("bench purlane --endpoints {} --players 50", cluster.nodes[0].api_url);
+    cluster.sandbox.expect_success(&format!("{bench} --phases create,fill"));
+    let output = cluster.sandbox.expect_success(&format!("{bench} --stream both-images --rate 500 --duration 6"));
+    let summary: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
+    let (stream, timeline) = (&summary["stream"], summary["timeline"].as_array().unwrap());
+    let write_count: u64 = timeline.iter().map(|entry| entry["item_write_count"].as_u64().unwrap()).sum();
+    let record_count = stream["record_count"].as_u64().unwrap();
+    // The last writes arrive after the end of the run, and a few records are of the generator's checkpoints.
+    assert!((1..write_count + 100).contains(&record_count), "record_count={record_count}, write_count={write_count}");
+    assert_eq!((&stream["shard_count"], &stream["lag"]["count"]), (&json!(4), &json!(record_count)));
+    assert_eq!(summary["verified"], true);
+}
+
+#[test]
 fn test_purlane_on_five_nodes_spreads_leaves_within_their_limits() {
     const SIZE_LIMIT_BYTES: u64 = 1 << 20;
     const WRITE_LIMIT: f64 = 100.0;

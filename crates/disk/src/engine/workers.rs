@@ -67,6 +67,7 @@ impl SharedState {
 
     fn run_merges(&self) {
         let files = &self.directory.files;
+        files.pacing.get_budget().prepare_merge_thread();
         while let Some(mut wakeup_count) = self.get_wakeup_count() {
             self.refresh_backlog();
             let Some(mut merge) = self.stores.begin_merge(files.pacing.is_idle()) else {

@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use coppicedb_disk::can_replace_store;
 use coppicedb_storage::{OpenError, StorageError};
 
@@ -131,29 +132,46 @@ fn test_failed_call_of_a_merge_is_retried_or_stops_the_node() {
         (libc::SYS_pwrite64, libc::EIO, false),
         (libc::SYS_fdatasync, libc::EIO, false),
     ] {
-        let fixture = Fixture::new();
+        let mut fixture = Fixture::new();
         let oldest_path = fixture.list_files(".table").remove(0);
         let has_failed = Arc::new(AtomicBool::new(false));
         let flag = Arc::clone(&has_failed);
         let fail_once = move |call: &Call| {
             (call.thread_name == "merge" && !flag.swap(true, Ordering::SeqCst)).then_some(-error_number as i64)
         };
+        // The state and the contents of the last completed checkpoint, and of the one that the failure has interrupted.
+        let mut checkpoints = vec![(STATE, fixture.expected.clone())];
         intercept_calls(call_number, fail_once, || {
             let mut opened = fixture.open_storage().unwrap();
-            // No value changes, because the failure can come before the last checkpoint.
-            let key = (SPACES[0], create_key(1));
-            for _ in 0..MERGED_CHECKPOINT_COUNT {
-                opened.storage.put(key.0, &key.1, &fixture.expected[&key]);
-                opened.storage.begin_checkpoint(STATE);
-                opened.run_jobs();
+            for number in 0..MERGED_CHECKPOINT_COUNT {
+                let state = Bytes::from(format!("checkpoint {number}"));
+                fixture.put_value(&mut opened, SPACES[0], number, state.to_vec());
+                fixture.put_value(&mut opened, SPACES[2], 1, state.to_vec());
+                opened.storage.delete(SPACES[1], &create_key(number));
+                fixture.expected.remove(&(SPACES[1], create_key(number)));
+                checkpoints.push((state.clone(), fixture.expected.clone()));
+                opened.storage.begin_checkpoint(state);
+                wait_until(&mut opened, |opened| {
+                    opened.storage.get_failure().is_some() || !opened.storage.is_checkpoint_running()
+                });
+                if opened.storage.get_failure().is_some() {
+                    break;
+                }
+                checkpoints.remove(0);
+                assert!(!is_retried || fixture.verify_contents(&mut opened.storage));
             }
             if is_retried {
                 wait_until(&mut opened, |_| !oldest_path.exists());
+                assert!(fixture.verify_contents(&mut opened.storage));
+                assert_eq!(opened.storage.get_failure(), None);
             } else {
                 assert!(matches!(wait_for_failure(&mut opened), StorageError::Io(_)));
             }
         });
         assert!(has_failed.load(Ordering::SeqCst));
+        let recovered_state = fixture.open_storage().unwrap().recovery.checkpoint_state;
+        let checkpoint = checkpoints.into_iter().find(|(state, _)| Some(state) == recovered_state.as_ref());
+        fixture.expected = checkpoint.unwrap_or_else(|| panic!("recovered_state={recovered_state:?} is outdated")).1;
         assert_opens_whole(&fixture);
     }
 }

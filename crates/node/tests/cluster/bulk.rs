@@ -153,3 +153,22 @@ fn test_backlog_of_a_follower_sheds_only_batch_writes_and_only_for_five_seconds(
         assert_eq!(results, expected_results, "is_backlogged={is_backlogged}, duration_ms={duration_ms}");
     }
 }
+
+#[test]
+fn test_batch_writes_keep_a_minimum_rate_while_their_leader_stays_near_its_backlog() {
+    let (mut cluster, table, [leader, ..]) = create_cluster();
+    cluster.disks[leader].set_near_backlog(true);
+    let (mut tokens, mut written_count) = (Vec::new(), 0);
+    // Each of 4 s offers 50 items of 50 KB, beside 50 reads. The first second is not counted.
+    for step in 0..200 {
+        table.read_items(&mut cluster, leader, ITEM_COUNT..ITEM_COUNT + 1);
+        let request = create_large_write(&mut cluster, &table, 0, true);
+        let token = cluster.submit_request(leader, request);
+        tokens.extend((step >= 50).then_some(token));
+        cluster.advance_time(Duration::from_millis(20));
+        tokens.retain(|&token| {
+            cluster.take_response(token).inspect(|result| written_count += u32::from(result.is_ok())).is_none()
+        });
+    }
+    assert!((10..=20).contains(&written_count), "written_count={written_count}");
+}

@@ -41,8 +41,12 @@ pub struct Cluster {
     pub max_turn_bytes: usize,
     /// The node whose disk jobs take the given time.
     pub slow_disk: Option<(usize, Duration)>,
+    /// A node, and the time that each frame for it spends in the queue of its link.
+    pub slow_link: Option<(usize, Duration)>,
     /// The bandwidth of the link into each node, whose queue is unbounded.
     pub link_bytes_per_second: f64,
+    /// A node, and the bytes per second of its outgoing link, on which all its frames share one unbounded queue.
+    pub capped_sender: Option<(usize, f64)>,
     /// Otherwise each node starts with a wall clock time of its own, which is the same at every start.
     pub has_correct_clocks: bool,
     /// The reply to a mutated frame can have any address.
@@ -54,6 +58,8 @@ pub struct Cluster {
     processes: Vec<Option<Process>>,
     /// When each receiver's link has carried all frames so far.
     link_idle_times: BTreeMap<usize, MonotonicTime>,
+    /// When the link of `capped_sender` has carried all frames so far.
+    capped_sender_idle_at: MonotonicTime,
     events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,
     responses: BTreeMap<u64, ClientResult>,
     admin_responses: BTreeMap<u64, AdminResult>,
@@ -89,7 +95,9 @@ impl Cluster {
             used_links: BTreeSet::new(),
             max_turn_bytes: 0,
             slow_disk: None,
+            slow_link: None,
             link_bytes_per_second: f64::INFINITY,
+            capped_sender: None,
             has_correct_clocks: false,
             allows_unknown_addresses: false,
             failures: Vec::new(),
@@ -97,6 +105,7 @@ impl Cluster {
             configs: (0..node_count).map(create_config).collect(),
             processes: (0..node_count).map(|_| None).collect(),
             link_idle_times: BTreeMap::new(),
+            capped_sender_idle_at: MonotonicTime(0),
             events: BTreeMap::new(),
             responses: BTreeMap::new(),
             admin_responses: BTreeMap::new(),
@@ -310,6 +319,16 @@ impl Cluster {
         }
     }
 
+    /// Returns the time until `size_bytes` have left `sender`, which is zero unless it is `capped_sender`.
+    fn enqueue_outgoing_bytes(&mut self, sender: usize, size_bytes: usize) -> Duration {
+        let Some((_, bytes_per_second)) = self.capped_sender.filter(|&(index, _)| index == sender) else {
+            return Duration::ZERO;
+        };
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / bytes_per_second);
+        self.capped_sender_idle_at = self.now.max(self.capped_sender_idle_at) + transfer_time;
+        self.capped_sender_idle_at - self.now
+    }
+
     fn finish_turn(&mut self, index: usize) {
         let Some(process) = &mut self.processes[index] else { return };
         let mut output = Output::default();
@@ -332,8 +351,10 @@ impl Cluster {
                 let idle_at = self.link_idle_times.entry(receiver).or_default();
                 let transfer_time = Duration::from_secs_f64(frame.len() as f64 / self.link_bytes_per_second);
                 *idle_at = self.now.max(*idle_at) + transfer_time;
-                let delay = NETWORK_DELAY + (*idle_at - self.now);
-                self.schedule_event(delay, receiver, Event::Frame { sender: index, frame });
+                let delay = NETWORK_DELAY + (*idle_at - self.now) + self.enqueue_outgoing_bytes(index, frame.len());
+                let queue_delay =
+                    self.slow_link.filter(|slow| slow.0 == receiver).map_or(Duration::ZERO, |slow| slow.1);
+                self.schedule_event(delay + queue_delay, receiver, Event::Frame { sender: index, frame });
             }
         }
         let disk_delay =

@@ -25,6 +25,7 @@ mod reboots;
 mod rollbacks;
 mod salvage;
 mod salvage_reports;
+mod saturated_leader;
 mod upgrades;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};

@@ -1,4 +1,6 @@
 //! Two clusters with the same join addresses.
+//!
+//! The tests that are expected to fail show the stated limits of docs/reference/fault-model.md for a reused cluster key.
 
 use crate::harness::*;
 use coppicedb_controller::{AdminRequest, AdminResponse, InitStep};
@@ -277,6 +279,12 @@ fn test_replaced_cluster_yields_to_most_join_addresses_if_one_table_is_dated_lat
 }
 
 #[test]
+#[should_panic(expected = "stated limit 55")]
+fn test_replaced_cluster_yields_to_most_join_addresses_although_no_table_is_dated_later() {
+    assert_eq!(count_requests_served_with_wrong_table_times(2, false), 0, "stated limit 55");
+}
+
+#[test]
 fn test_replaced_cluster_yields_to_a_later_one_that_has_yielded_to_it() {
     let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(0);
     restart_replacement_without_leaders(&mut cluster);
@@ -349,6 +357,15 @@ fn test_join_addresses_that_return_to_a_dead_cluster_do_not_stop_its_replacement
 }
 
 #[test]
+#[should_panic(expected = "stated limit 272")]
+fn test_later_table_of_a_dead_cluster_does_not_stop_a_replacement_with_the_same_key() {
+    let (mut cluster, table, live_indices) = return_join_addresses(false, 3_600 * SECOND, false);
+    cluster.advance_time(10 * SECOND);
+    let result = cluster.execute_request(live_indices[0], ClientRequest::Read([table.build_key(0)].into(), 1));
+    assert!(result.is_ok(), "stated limit 272: result={result:?}");
+}
+
+#[test]
 fn test_later_table_of_a_dead_cluster_does_not_stop_a_replacement_with_a_new_key() {
     let (mut cluster, table, live_indices) = return_join_addresses(false, 3_600 * SECOND, true);
     cluster.advance_time(10 * SECOND);
@@ -378,6 +395,36 @@ fn test_restarted_nodes_of_a_replaced_cluster_wait_for_join_addresses_that_answe
     cluster.advance_time(SECOND * 7 / 2);
     cluster.heal_network();
     assert!(cluster.wait_for_response(token).is_err());
+}
+
+#[test]
+#[should_panic(expected = "stated limit 55")]
+fn test_restarted_nodes_of_a_replaced_cluster_serve_no_request_while_cut_off_from_its_replacement() {
+    let (mut cluster, table, old_indices) = replace_cluster_with_readable_group(0);
+    cluster
+        .blocked_links
+        .extend(old_indices.iter().flat_map(|&old| (0..3).flat_map(move |new| [(old, new), (new, old)])));
+    let served_count = count_requests_served_after_restart(&mut cluster, &table, &old_indices);
+
+    // The limit ends with the network partition.
+    cluster.heal_network();
+    cluster.advance_time(10 * SECOND);
+    for &index in &old_indices {
+        let result = cluster.execute_request(index, ClientRequest::Read([table.build_key(0)].into(), 1));
+        assert!(result.is_err(), "index={index} of the replaced cluster has result={result:?}");
+    }
+    assert!((0..3).all(|index| is_serving(&mut cluster, index)), "the replacement has stopped");
+    assert_eq!(served_count, 0, "stated limit 55");
+}
+
+#[test]
+#[should_panic(expected = "stated limit 10")]
+fn test_init_without_a_token_is_refused_while_only_nodes_outside_the_join_addresses_have_a_cluster() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, config| config.join_addresses.truncate(1));
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(SECOND);
+    empty_node(&mut cluster, 0);
+    assert!(cluster.execute_admin_request(0, AdminRequest::Init).is_err(), "stated limit 10");
 }
 
 #[test]

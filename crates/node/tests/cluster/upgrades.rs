@@ -2,8 +2,11 @@
 
 use crate::harness::{Cluster, Table};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
-use coppicedb_node::NodeConfig;
-use coppicedb_storage::{LATEST_FORMAT_VERSION, OpenError, Storage, StorageConfig};
+use coppicedb_network::{HEADER_BYTES, Header};
+use coppicedb_node::{Node, NodeConfig};
+use coppicedb_protocol::MonotonicTime;
+use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::{LATEST_FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError, Storage, StorageConfig};
 use std::time::Duration;
 
 const OLD_VERSION: u32 = LATEST_FORMAT_VERSION;
@@ -137,4 +140,20 @@ fn test_contact_with_a_finalized_cluster_does_not_finalize_another_one() {
     cluster.poll_until(|cluster| cluster.get_node(4).get_map().cluster_id != 0);
     cluster.advance_time(Duration::from_secs(5));
     assert_eq!(list_versions(cluster), [OLD_VERSION, OLD_VERSION, OLD_VERSION, NEW_VERSION, OLD_VERSION]);
+}
+
+#[test]
+fn test_node_with_the_default_settings_reads_only_frames_of_the_versions_of_its_build() {
+    let opened = Storage::open(MemoryDisk::new(0).create_disk(), StorageConfig::from_memory_budget(32 << 20)).unwrap();
+    let config = NodeConfig::new("0".into());
+    let mut node = Node::open(config, opened.storage, opened.recovery, MonotonicTime(0), Duration::ZERO, 1).unwrap();
+    let is_read = |&format_version: &u8| {
+        let mut frame = [0; HEADER_BYTES];
+        Header { format_version, ..Header::default() }.write_to(&mut frame);
+        let malformed_count = node.get_metrics().peers.malformed_frame_count;
+        node.handle_frame(&"peer".into(), &frame);
+        node.get_metrics().peers.malformed_frame_count == malformed_count
+    };
+    let versions = Vec::from_iter((0..=u8::MAX).filter(is_read).map(u32::from));
+    assert_eq!(versions, Vec::from_iter(OLDEST_FORMAT_VERSION..=LATEST_FORMAT_VERSION));
 }

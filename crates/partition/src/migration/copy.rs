@@ -104,8 +104,11 @@ impl CopyProgress {
 
     /// Like [`GroupStore::prepare_scan_step`], for the items of `range` that were not sent.
     pub(super) fn prepare_step(&self, store: &mut dyn GroupStore, range: &KeyRange, step_bytes: usize) -> bool {
-        let unsent = KeyRange { start: self.item_cursor.clone(), end: range.end.clone() };
-        store.prepare_scan_step(ITEMS, &unsent, step_bytes)
+        store.prepare_scan_step(ITEMS, &self.get_unsent_range(range), step_bytes)
+    }
+
+    pub(super) fn get_unsent_range(&self, range: &KeyRange) -> KeyRange {
+        KeyRange { start: self.item_cursor.clone(), end: range.end.clone() }
     }
 
     pub(super) fn get_resume_time(&self) -> MonotonicTime {

@@ -9,6 +9,7 @@
 //! memory, so the end of that leadership aborts it. The destination never decides on a timeout: it asks the source.
 
 mod chunk_prefetch;
+mod cold_ranges;
 mod copy;
 mod destination;
 mod messages;

@@ -3,6 +3,7 @@
 //! Adjacent leaves migrate together, which costs one pass over the retry records and leaves one route.
 
 use super::MigrationSource;
+use super::cold_ranges::HeatThreshold;
 use crate::inspection::measure_leaves;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
@@ -27,13 +28,13 @@ const SIMILAR_FRACTION: f64 = 0.5;
 /// A leaf stays this long after a migration, until its group's report shows it.
 const MIN_RESIDENCE: Duration = Duration::from_millis(600);
 /// The fixed cost of a migration, expressed as bytes to copy.
-const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
+pub(super) const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
 
 fn get_leaf_load(leaf: &Leaf) -> f64 {
     leaf.traffic.get_load()
 }
 
-fn compute_load_per_byte(leaf: &Leaf) -> f64 {
+pub(super) fn compute_load_per_byte(leaf: &Leaf) -> f64 {
     get_leaf_load(leaf) / (leaf.get_size_bytes() as f64 + OVERHEAD_BYTES)
 }
 
@@ -46,18 +47,30 @@ impl MigrationSource<'_> {
         let is_slowed = !plan.is_urgent && (self.migrations.pacer.is_slowed || self.migrations.outgoing.is_empty());
         let initial_load = measure_leaves(self.tree, self.migrations).get_remaining_load();
         let mut result = Err(format!("group_id={} has only load={initial_load:.0} left", self.group_id));
-        if plan.is_urgent {
+        let (mut threshold, mut returned_load) = (HeatThreshold::default(), 0.0);
+        if plan.is_urgent && !plan.moves.is_empty() {
             self.split_until_leaves_fit(context, plan.compute_excess(initial_load), plan.moves.len());
+            let max_leaf_load = (1.0 + TOLERANCE) * plan.compute_move_load(0, initial_load, initial_load);
+            let split_load = measure_leaves(self.tree, self.migrations).get_remaining_load();
+            threshold = self.prioritize_hot_leaves(context, initial_load, max_leaf_load);
+            // The load of the aborted migrations is no part of the plan.
+            returned_load = measure_leaves(self.tree, self.migrations).get_remaining_load() - split_load;
         }
         for (index, &(destination, load)) in plan.moves.iter().enumerate() {
             let amount = plan.compute_move_load(
                 index,
                 initial_load,
-                measure_leaves(self.tree, self.migrations).get_remaining_load(),
+                measure_leaves(self.tree, self.migrations).get_remaining_load() - returned_load,
             );
             if amount > TOLERANCE * load {
-                result =
-                    result.or(self.migrate_runs(context, destination, amount, get_leaf_load, compute_load_per_byte));
+                result = result.or(self.migrate_runs(
+                    context,
+                    destination,
+                    amount,
+                    threshold,
+                    get_leaf_load,
+                    compute_load_per_byte,
+                ));
             }
         }
         self.migrations.pacer.is_slowed = is_slowed;
@@ -74,7 +87,14 @@ impl MigrationSource<'_> {
         size_bytes: u64,
     ) -> Result<String, String> {
         let get_score = |leaf: &Leaf| leaf.get_size_bytes() as f64 / (leaf.traffic.get_load() + 1.0);
-        self.migrate_runs(context, destination, size_bytes as f64, |leaf| leaf.get_size_bytes() as f64, get_score)
+        self.migrate_runs(
+            context,
+            destination,
+            size_bytes as f64,
+            HeatThreshold::default(),
+            |leaf| leaf.get_size_bytes() as f64,
+            get_score,
+        )
     }
 
     pub(crate) fn is_at_migrating_byte_limit(&self) -> bool {
@@ -82,7 +102,7 @@ impl MigrationSource<'_> {
         migrating.map(|(_, leaf)| leaf.get_size_bytes()).sum::<u64>() >= MAX_MIGRATING_BYTES
     }
 
-    fn can_migrate(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
+    pub(super) fn can_migrate(&self, context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
         leaf.traffic.arrived_at.is_none_or(|time| context.now - time >= MIN_RESIDENCE)
             && !self.migrations.overlaps(&leaf.record.shape.range)
             && !context.map.is_table_dropped(leaf.get_table_id())
@@ -110,11 +130,13 @@ impl MigrationSource<'_> {
     }
 
     /// Migrates leaves whose weights add up to about `amount`. Each run grows around the leaf with the best score.
+    /// Those that are cold by `threshold` stay.
     fn migrate_runs(
         &mut self,
         context: &mut LeaderContext<'_>,
         destination: GroupId,
         amount: f64,
+        threshold: HeatThreshold,
         get_weight: impl Fn(&Leaf) -> f64,
         get_score: impl Fn(&Leaf) -> f64,
     ) -> Result<String, String> {
@@ -124,7 +146,9 @@ impl MigrationSource<'_> {
                 break;
             }
             let is_movable = |leaf: &Leaf, remaining: f64| {
-                get_weight(leaf) <= remaining + remaining.min(TOLERANCE * amount) && self.can_migrate(context, leaf)
+                get_weight(leaf) <= remaining + remaining.min(TOLERANCE * amount)
+                    && !threshold.is_cold(leaf)
+                    && self.can_migrate(context, leaf)
             };
             let leaves = self.tree.leaves.iter().map(|entry| entry.1);
             let seeds = leaves.filter(|leaf| get_weight(leaf) > 0.0 && is_movable(leaf, remaining));
@@ -153,7 +177,8 @@ impl MigrationSource<'_> {
                 record_bytes += get_encoded_bytes(&leaf.record);
                 remaining -= get_weight(leaf);
             }
-            self.start_migration(context, run, destination)?;
+            let load = self.tree.leaves.iter_overlapping(&run).map(|(_, leaf)| get_leaf_load(leaf)).sum();
+            self.start_outgoing(context, run, destination, Some(load))?;
         }
         if remaining < amount {
             Ok(format!("migrating an amount of {:.0} to group_id={destination}", amount - remaining))

@@ -36,6 +36,8 @@ enum Phase {
 pub(super) struct Outgoing {
     pub(super) range: KeyRange,
     pub(super) destination: GroupId,
+    /// The load with which the balancer has chosen the range. Any other migration never yields to a viral range.
+    pub(super) initial_load: Option<f64>,
     phase: Phase,
     /// The step that the destination has not accepted yet.
     pending_step: Option<Step>,
@@ -60,6 +62,7 @@ impl Outgoing {
             Self {
                 range,
                 destination,
+                initial_load: None,
                 phase,
                 pending_step,
                 pending_since: None,
@@ -91,6 +94,12 @@ impl Outgoing {
         let reads_items = self.pending_step.is_none()
             && matches!(&self.phase, Phase::Copying(copy) if !copy.has_sent_items(&self.range));
         self.next_step_at.map(|time| if reads_items { time.max(pacer.rate_limit_at) } else { time })
+    }
+
+    /// Returns the keys that the first pass has yet to send, if there are any.
+    pub(super) fn get_unsent_range(&self) -> Option<KeyRange> {
+        let Phase::Copying(copy) = &self.phase else { return None };
+        (!copy.has_sent_items(&self.range)).then(|| copy.get_unsent_range(&self.range))
     }
 
     pub(super) fn is_draining_intents(&self, now: MonotonicTime) -> bool {
@@ -134,6 +143,17 @@ impl MigrationSource<'_> {
         range: KeyRange,
         destination: GroupId,
     ) -> Result<(), String> {
+        self.start_outgoing(context, range, destination, None)
+    }
+
+    /// Like [`Self::start_migration`], with [`Outgoing::initial_load`].
+    pub(super) fn start_outgoing(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        range: KeyRange,
+        destination: GroupId,
+        initial_load: Option<f64>,
+    ) -> Result<(), String> {
         let is_active = context.map.groups.get(&destination).is_some_and(|group| group.is_active);
         if !is_active || destination == self.group_id || destination == GroupId::CONTROLLER {
             return Err(format!("group_id={destination} is not another active data group"));
@@ -159,10 +179,14 @@ impl MigrationSource<'_> {
             }),
             range,
             destination,
+            initial_load,
             pending_since: None,
             is_maybe_received: false,
             next_step_at: Some(context.now),
         };
+        if self.migrations.outgoing.is_empty() {
+            self.records.forget_export_gaps();
+        }
         self.migrations.pacer.is_urgent &= !self.migrations.outgoing.is_empty();
         self.migrations.outgoing.insert(id, outgoing);
         self.migrations.pacer.is_slowed = false;
@@ -177,6 +201,10 @@ impl MigrationSource<'_> {
     /// the waiters of the range, and calls this again to send the handoff.
     pub(crate) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Option<KeyRange> {
         let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
+        if self.has_become_viral(context, &outgoing) {
+            self.abort_migration(context, id, outgoing.destination);
+            return None;
+        }
         let mut next_step_at = context.now + BACKGROUND_STEP_INTERVAL;
         if let Phase::Copying(copy) = &mut outgoing.phase {
             let has_timed_out = copy.measure_seal_delay(context.now) >= STEP_TIMEOUT;
@@ -245,7 +273,7 @@ impl MigrationSource<'_> {
         }
     }
 
-    fn abort_migration(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, destination: GroupId) {
+    pub(super) fn abort_migration(&mut self, context: &mut LeaderContext<'_>, id: MigrationId, destination: GroupId) {
         let phase = self.migrations.outgoing.remove(&id).map(|outgoing| outgoing.phase);
         assert!(matches!(phase, None | Some(Phase::Copying(_))), "migration id={id:?} is sealed and cannot be aborted");
         context.counters.aborted_migration_count += 1;

@@ -47,7 +47,7 @@ impl<'a> Archiver<'a> {
             ArchiveRequest::ReadTokens { first_sequence, .. } => (LEDGER_RECORDS, build_token_range(*first_sequence)),
             _ => return false,
         };
-        store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), request_id)
+        store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), <[u8]>::len, request_id)
     }
 
     pub(super) fn try_archive_request(

@@ -51,7 +51,12 @@ impl<'a> FeedExecutor<'a> {
             _ => return false,
         };
         !range.is_empty()
-            && store.prefetch_range(column, &build_scan(range, self.group.config.chunk_size_bytes), request_id)
+            && store.prefetch_range(
+                column,
+                &build_scan(range, self.group.config.chunk_size_bytes),
+                <[u8]>::len,
+                request_id,
+            )
     }
 
     pub(super) fn try_request(

@@ -12,8 +12,8 @@ use crate::shape::Access;
 use bytes::BytesMut;
 use coppicedb_model::{Direction, Item, Key, KeyRange, POSITION_BYTES, TableId, get_next_key};
 use coppicedb_protocol::{
-    AttemptId, Barrier, GroupResponse, Keys, LeaderContext, LogIndex, MonotonicTime, ReadMode, ReadVersion, RequestId,
-    ScanRequest,
+    AttemptId, Barrier, GroupRequest, GroupResponse, Keys, LeaderContext, LogIndex, MonotonicTime, ReadMode,
+    ReadVersion, RequestId, ScanRequest,
 };
 use std::time::Duration;
 
@@ -54,6 +54,30 @@ impl ScanProgress {
     pub(super) fn get_timeout(&self) -> Option<MonotonicTime> {
         (!self.items.is_empty()).then_some(self.timeout_at)
     }
+}
+
+/// Returns the size of a step of `request`, and whether its reply ends with the first step.
+fn plan_scan_step(context: &LeaderContext<'_>, group: &Group, request: &ScanRequest) -> (usize, bool) {
+    // The gateway asks for the remainder, so the client's page is the same.
+    let has_short_reply = !request.is_query() && context.budget.is_foreground_active(context.now.into());
+    (group.config.chunk_size_bytes.div_ceil(if has_short_reply { SHORT_REPLY_DIVISOR } else { 1 }), has_short_reply)
+}
+
+/// Returns whether the request waits for its items to be read from the disk. A Query waits once for its page. A Scan
+/// waits for each step, because its other segments would evict the rest of a page before it is used.
+pub(super) fn prefetch_items(
+    context: &mut LeaderContext<'_>,
+    group: &Group,
+    request: &GroupRequest,
+    request_id: RequestId,
+) -> bool {
+    let GroupRequest::Scan(request) = request else {
+        return context.store.prefetch_values(ITEMS, &mut request.iterate_item_keys(), request_id);
+    };
+    let size_bytes = if request.is_query() { usize::MAX } else { plan_scan_step(context, group, request).0 };
+    let part =
+        ScanRequest { max_size_bytes: size_bytes.min(request.max_size_bytes as usize) as u32, ..request.clone() };
+    context.store.prefetch_range(ITEMS, &part, Item::read_size_bytes, request_id)
 }
 
 /// Removes `key`, if there is one, and the keys after it in scan order from `range`.
@@ -156,10 +180,7 @@ impl<'a> Reader<'a> {
         progress.has_waited_for_failure |= progress.lock_in_doubt_at.take().is_some_and(|time| context.now >= time);
         let ScanProgress { arrival_ordinal, timeout_at, ref mut items, ref mut read_dependency, .. } = *progress;
         let mut is_limit_reached = false;
-        // The gateway asks for the remainder, so the client's page is the same.
-        let has_short_reply = !request.is_query() && context.budget.is_foreground_active(context.now.into());
-        let max_step_bytes =
-            self.group.config.chunk_size_bytes.div_ceil(if has_short_reply { SHORT_REPLY_DIVISOR } else { 1 });
+        let (max_step_bytes, has_short_reply) = plan_scan_step(context, self.group, request);
         if !request.range.is_empty() {
             let mut readable = self.group.find_owned_range(context, request)?;
             let locked_key = self.group.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);

@@ -5,19 +5,18 @@ use super::evaluation::TurnBudget;
 use super::feed::FeedExecutor;
 use super::pause::WritePause;
 use super::prepare::Preparer;
-use super::read::Reader;
+use super::read::{Reader, prefetch_items};
 use super::resolve::Resolver;
 use super::write::Writer;
 use super::{BlockReason, Operation, TryResult};
 use crate::config::PartitionConfig;
 use crate::group::Group;
-use crate::layout::ITEMS;
 use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use coppicedb_model::{Item, Key, KeyRange};
 use coppicedb_protocol::{
-    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupStore, LeaderContext, LeaderOutput, Limit,
-    MonotonicTime, Overload, RequestId,
+    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, LeaderContext, LeaderOutput, Limit, MonotonicTime,
+    Overload, RequestId,
 };
 use std::time::Duration;
 
@@ -109,7 +108,7 @@ impl Scheduler {
                 self.create_archiver(group).prefetch_archive_read(context.store, request, request_id)
             }
             GroupRequest::Feed(request) => FeedExecutor::new(group).prefetch_reads(context.store, request, request_id),
-            request => prefetch_items(context.store, request, request_id),
+            request => prefetch_items(context, group, request, request_id),
         };
         if is_prefetching || operation.prefetch_records_once(context.store, &group.records, request_id) {
             return self.queues.add_waiter(request_id, operation);
@@ -280,12 +279,16 @@ impl Scheduler {
         if matches!(block_reason, BlockReason::Pause) {
             return self.pause.request_ids.push(request_id);
         }
-        let is_prefetching = matches!(block_reason, BlockReason::WorkLimit)
-            && self
-                .queues
-                .get_operation_mut(request_id)
-                .is_some_and(|operation| prefetch_items(context.store, &operation.request, request_id));
-        if matches!(block_reason, BlockReason::StepLimit | BlockReason::WorkLimit) && !is_prefetching {
+        let needs_prefetch = |request: &GroupRequest| match block_reason {
+            BlockReason::StepLimit => matches!(request, GroupRequest::Scan(scan) if !scan.is_query()),
+            _ => matches!(block_reason, BlockReason::WorkLimit),
+        };
+        let is_paused_scan = matches!(block_reason, BlockReason::StepLimit | BlockReason::WorkLimit);
+        let is_prefetching = is_paused_scan
+            && self.queues.get_operation_mut(request_id).is_some_and(|Operation { request, .. }| {
+                needs_prefetch(request) && prefetch_items(context, group, request, request_id)
+            });
+        if is_paused_scan && !is_prefetching {
             self.queues.paused_scans.push_back(request_id);
         }
         if matches!(block_reason, BlockReason::Throttle) {
@@ -417,14 +420,6 @@ impl Scheduler {
         for request_id in self.queues.list_waiters(range) {
             self.retry_waiter(context, group, request_id);
         }
-    }
-}
-
-/// Returns whether the request waits for its items to be read from the disk.
-fn prefetch_items(store: &mut dyn GroupStore, request: &GroupRequest, request_id: RequestId) -> bool {
-    match request {
-        GroupRequest::Scan(request) => store.prefetch_range(ITEMS, request, request_id),
-        _ => store.prefetch_values(ITEMS, &mut request.iterate_item_keys(), request_id),
     }
 }
 

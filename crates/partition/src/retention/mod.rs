@@ -7,6 +7,7 @@
 //! Only a client's token ends earlier, at its own expiry time, and the floor is then raised in the same way.
 
 mod archived_tokens;
+mod export_gaps;
 mod filter;
 mod index;
 mod maintenance;
@@ -28,6 +29,7 @@ use crate::config::PartitionConfig;
 use crate::layout::{LEDGER_RECORDS, REPLAY_RECORDS, RETRY_RECORDS};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
 use coppicedb_protocol::{Column, Effect, GroupStore, MonotonicTime, Timestamp, encode_into, iterate_stored};
+use export_gaps::ExportGaps;
 use index::RecordIndex;
 use recent_records::RecentRecords;
 use record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, encode_sequence};
@@ -68,6 +70,7 @@ pub(crate) struct RetentionLog {
     next_expiry_ms: u64,
     chunk_cache: ChunkCache,
     recent_records: RecentRecords,
+    export_gaps: ExportGaps,
 }
 
 /// Reads records of a log, and adds records with one position and expiry time.
@@ -129,6 +132,7 @@ impl RetentionLog {
             next_expiry_ms: 0,
             chunk_cache: ChunkCache::default(),
             recent_records: RecentRecords::default(),
+            export_gaps: ExportGaps::default(),
         }
     }
 

@@ -49,7 +49,7 @@ impl RetentionLog {
             max_item_count: u32::MAX,
             max_size_bytes: MAX_PREFETCH_BYTES,
         };
-        store.prefetch_range(self.column, &request, request_id)
+        store.prefetch_range(self.column, &request, <[u8]>::len, request_id)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Copies the records of a migrating range from one group's log to another's.
 
+use super::export_gaps::{ExportGaps, MIN_GAP_LENGTH, Scope};
 use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
 use super::{EXPIRY_STEP_COUNT, RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
@@ -18,6 +19,8 @@ const MAX_SCANNED_GAP: u64 = 32;
 #[derive(Default)]
 struct ExportCursor {
     next_sequence: u64,
+    /// No record from this number up to `next_sequence` is in the [`Scope`] of the migration.
+    gap_start: u64,
     /// The attempt floor of the expired records that were left out.
     floor: Timestamp,
     /// The fences and try numbers that were sent, by id, position and try number. One id can have several of them,
@@ -47,7 +50,7 @@ impl RetentionLog {
     /// is complete if some budget remains. Where `range` is part of a hash key, it gets those records of that hash key
     /// too that have no key suffix.
     fn export_records(
-        &self,
+        &mut self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
         range: &KeyRange,
@@ -57,10 +60,20 @@ impl RetentionLog {
         let first = KeyPosition::from_key(&range.start);
         let last = KeyPosition::from_key(&range.end);
         let is_last_included = last.to_boundary() < range.end;
+        let scope = Scope::from_positions(first, last, is_last_included);
         let mut records = Vec::new();
         let mut unread = build_range_from(cursor.next_sequence);
         let mut prepared_sequence = None;
         loop {
+            let next_gap = self.export_gaps.find_next_gap(scope, cursor.next_sequence);
+            if let Some(gap) = next_gap.as_ref().filter(|gap| gap.contains(&cursor.next_sequence)) {
+                let charged_count = MIN_GAP_LENGTH.min(gap.end - cursor.next_sequence);
+                cursor.next_sequence = gap.end;
+                unread = build_range_from(gap.end);
+                *budget_bytes = budget_bytes.saturating_sub(charged_count as usize * SKIPPED_RECORD_BYTES);
+                continue;
+            }
+            let stop_sequence = next_gap.map_or(u64::MAX, |gap| gap.start);
             // A step that has passed only deleted keys has not moved the cursor, so a later call would repeat it.
             let has_advanced = prepared_sequence.replace(cursor.next_sequence) != Some(cursor.next_sequence);
             let step_bytes = *budget_bytes * SKIPPED_RECORD_FACTOR;
@@ -72,8 +85,12 @@ impl RetentionLog {
                 return records;
             }
             let pause_key = store.scan_step(self.column, &unread, Direction::Forward, &mut |key, value| {
-                for (_, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
+                for (sequence, (header, content)) in decode_bundle(key, value, cursor.next_sequence) {
                     let RecordHeader { position, expiry_ms, .. } = header;
+                    if scope.contains(position) {
+                        self.export_gaps.add_gap(scope, cursor.gap_start..sequence);
+                        cursor.gap_start = sequence + 1;
+                    }
                     let mut size_bytes = SKIPPED_RECORD_BYTES;
                     let is_position_included =
                         (first..last).contains(&position) || (position == last && is_last_included);
@@ -88,8 +105,13 @@ impl RetentionLog {
                     *budget_bytes = budget_bytes.saturating_sub(size_bytes);
                 }
                 cursor.next_sequence = decode_sequence(key) + 1;
-                *budget_bytes > 0
+                *budget_bytes > 0 && cursor.next_sequence < stop_sequence
             });
+            self.export_gaps.add_gap(scope, cursor.gap_start..cursor.next_sequence);
+            if cursor.next_sequence >= stop_sequence {
+                unread = build_range_from(cursor.next_sequence);
+                continue;
+            }
             // A step pauses at the end of what was prefetched.
             let Some(pause_key) = pause_key else { return records };
             unread.start = pause_key;
@@ -193,7 +215,7 @@ impl ExportProgress {
 impl RetainedRecords {
     /// Appends the result of [`RetentionLog::export_records`] for each log to `batch`.
     pub(crate) fn export_batch(
-        &self,
+        &mut self,
         store: &mut dyn GroupStore,
         elapsed_ms: u64,
         range: &KeyRange,
@@ -202,11 +224,18 @@ impl RetainedRecords {
         budget_bytes: &mut usize,
     ) {
         for (log, cursor, records) in [
-            (&self.retries, &mut progress.retries, &mut batch.retries),
-            (&self.tokens, &mut progress.tokens, &mut batch.tokens),
-            (&self.replays, &mut progress.replays, &mut batch.replays),
+            (&mut self.retries, &mut progress.retries, &mut batch.retries),
+            (&mut self.tokens, &mut progress.tokens, &mut batch.tokens),
+            (&mut self.replays, &mut progress.replays, &mut batch.replays),
         ] {
             records.extend(log.export_records(store, elapsed_ms, range, cursor, budget_bytes));
+        }
+    }
+
+    /// Frees what the exports so far have learned about the records.
+    pub(crate) fn forget_export_gaps(&mut self) {
+        for log in [&mut self.retries, &mut self.tokens, &mut self.replays] {
+            log.export_gaps = ExportGaps::default();
         }
     }
 

@@ -199,6 +199,10 @@ impl Cluster {
         self.routes = Routes(RangeMap::default());
     }
 
+    pub fn get_store(&mut self, group_id: GroupId) -> &mut MemoryGroupStore {
+        &mut self.groups.get_mut(&group_id).unwrap().0
+    }
+
     /// Replaces the group's leader with one that loads its state from the store.
     pub fn fail_over(&mut self, group_id: GroupId) {
         let (store, leader) = self.groups.get_mut(&group_id).unwrap();

@@ -1,6 +1,7 @@
 //! Scenario tests of data group leaders on an in-memory store.
 
 mod archive;
+mod cold_ranges;
 mod entry_sizes;
 mod escrow_reads;
 mod evaluation_limits;
@@ -11,6 +12,7 @@ mod intent_ages;
 mod loading;
 mod migration;
 mod migration_progress;
+mod older_records;
 mod ordered_puts;
 mod pause;
 mod pending_updates;

@@ -123,6 +123,22 @@ fn test_scan_step_that_ends_at_the_last_owned_key_returns_its_page() {
 }
 
 #[test]
+fn test_scan_prefetches_each_step_and_no_more() {
+    let mut cluster =
+        Cluster::with_config(coppicedb_partition::PartitionConfig { chunk_size_bytes: 1, ..Default::default() });
+    (0..3).for_each(|index| cluster.write_item(create_put(&create_key("player", index), index.into())));
+    cluster.get_store(ROOT).prefetched_scans.clear();
+    let range = TABLE.get_range();
+    let request = ScanRequest { range, direction: Direction::Forward, max_item_count: 15, max_size_bytes: 1 << 20 };
+    let scan = cluster.submit_request(ROOT, GroupRequest::Scan(request));
+    cluster.run_for(std::time::Duration::from_millis(100));
+    assert_eq!(take_page(&mut cluster, scan).0.len(), 3);
+    let prefetches = cluster.get_store(ROOT).prefetched_scans.iter();
+    let expected = [(TABLE.get_range().start, 1), (create_key("player", 1), 1), (create_key("player", 2), 1)];
+    assert_eq!(Vec::from_iter(prefetches.map(|scan| (scan.range.start.clone(), scan.max_size_bytes))), expected);
+}
+
+#[test]
 fn test_probe_fences_missing_prepare_and_finds_marker() {
     let mut cluster = Cluster::new();
     let key = create_key("player", 1);

@@ -140,6 +140,12 @@ impl ReplicaHost {
         })
     }
 
+    /// Returns whether this node leads the group, and should refuse its batch writes so that a slow follower keeps up.
+    pub fn should_pause_bulk_writes(&self, group_id: GroupId) -> bool {
+        let leadership = self.replicas.get_replica(group_id).and_then(|replica| replica.get_serving_leadership());
+        leadership.is_some_and(|leadership| leadership.should_pause_bulk_writes())
+    }
+
     /// Returns whether this node leads the group, and a commit would need a full disk, so that it must add no data.
     pub fn lacks_space(&self, group_id: GroupId) -> bool {
         let Some(replica) = self.replicas.get_replica(group_id) else { return false };

@@ -42,7 +42,9 @@ impl Leadership {
                 context.catch_up.mark_limited(member.id.get_node_id(), context.election_ticks);
             }
         }
-        let is_limited = lagging_count > 0 && core.get_configuration().has_quorum(|id| self.is_caught_up(core, id));
+        let is_awaited = self.tick_bulk_pacer(core, context, appended_bytes);
+        let is_limited =
+            lagging_count > 0 && !is_awaited && core.get_configuration().has_quorum(|id| self.is_caught_up(core, id));
         let limit = is_limited.then_some(CatchUpLimit { last_index: self.commit_samples[0], remaining_bytes: 0 });
         core.raft.mut_store().set_catch_up_limit(limit);
         self.catch_up_budget = CatchUpBudget::default();

@@ -4,6 +4,7 @@
 //! that entry's commit index, so a replica with an entry also knows the configuration under which it commits.
 
 mod barrier;
+mod bulk_pacing;
 mod catch_up;
 mod delegation;
 mod fanout;
@@ -22,6 +23,7 @@ use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, TermConfirmation};
+use self::bulk_pacing::{BulkPacer, MemberProgress};
 use self::catch_up::CatchUpBudget;
 pub use self::delegation::{CommitCondition, ConditionState};
 pub use self::overlay::LeaderStore;
@@ -60,6 +62,7 @@ struct Member {
     eligible_ticks: Option<u32>,
     confirmed_round: u64,
     chunk_reads: ChunkReads,
+    progress: MemberProgress,
 }
 
 impl Member {
@@ -112,6 +115,7 @@ pub(crate) struct Leadership {
     /// Until then, the leadership does not move merely because the placement prefers another member.
     pub preference_deferred_until: MonotonicTime,
     catch_up_budget: CatchUpBudget,
+    bulk_pacer: BulkPacer,
     snapshots: Vec<SnapshotSender>,
     /// The log is not compacted for this many ticks, in which the previous leader's snapshots resume.
     log_retention_ticks: u32,
@@ -140,6 +144,7 @@ impl Leadership {
             transfer: None,
             preference_deferred_until: MonotonicTime::default(),
             catch_up_budget: CatchUpBudget::default(),
+            bulk_pacer: BulkPacer::default(),
             snapshots: Vec::new(),
             log_retention_ticks: context.election_ticks / 2,
         };
@@ -168,6 +173,7 @@ impl Leadership {
                     eligible_ticks: None,
                     confirmed_round: 0,
                     chunk_reads: ChunkReads::default(),
+                    progress: MemberProgress::default(),
                 };
                 self.members.push(member);
             }

@@ -275,12 +275,19 @@ impl GroupStore for LeaderStore<'_> {
         self.storage.prefetch_values(self.store_id.get_space(column), keys, (self.group_id.0.into(), request_id.0))
     }
 
-    fn prefetch_range(&mut self, column: Column, request: &ScanRequest, request_id: RequestId) -> bool {
+    fn prefetch_range(
+        &mut self,
+        column: Column,
+        request: &ScanRequest,
+        measure_value: fn(&[u8]) -> usize,
+        request_id: RequestId,
+    ) -> bool {
         let build_extent = || ScanExtent {
             range: request.range.clone(),
             direction: request.direction,
             max_entry_count: request.max_item_count as usize,
             max_size_bytes: request.max_size_bytes as usize,
+            measure_value,
         };
         self.storage.prefetch_range(
             self.store_id.get_space(column),

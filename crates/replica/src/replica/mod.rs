@@ -375,7 +375,7 @@ impl Replica {
                 context.quorum_allowance.count_group();
             }
         }
-        self.repair_receiver.handle_tick(context);
+        self.repair_receiver.handle_tick(&self.core, context);
         self.core.is_spill_required = !self.core.is_intact()
             || self.leadership.as_ref().is_some_and(|leadership| leadership.is_spill_required(&self.core, context));
         self.compact_logs(context);

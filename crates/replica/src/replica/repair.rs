@@ -47,6 +47,8 @@ pub(super) struct RepairReceiver {
     has_intact_source: bool,
     /// The ticks at which a request was waiting for the storage.
     yield_tick_count: u32,
+    /// Those of them since the last request.
+    paused_tick_count: u32,
 }
 
 impl super::Replica {
@@ -79,7 +81,7 @@ impl RepairReceiver {
         }
     }
 
-    pub fn handle_tick(&mut self, context: &Context) {
+    pub fn handle_tick(&mut self, core: &Core, context: &Context) {
         match &mut self.phase {
             Phase::Requested { elapsed_ticks, .. }
                 if *elapsed_ticks < context.election_ticks << self.timeout_exponent =>
@@ -91,17 +93,22 @@ impl RepairReceiver {
                 self.phase = Phase::Idle;
             }
             Phase::Backoff => self.phase = Phase::Idle,
-            Phase::Idle if self.has_intact_source && context.storage.is_near_backlog() => self.yield_tick_count += 1,
+            Phase::Idle if !core.is_intact() => {
+                self.yield_tick_count = self.yield_tick_count.saturating_add(1);
+                self.paused_tick_count = self.paused_tick_count.saturating_add(1);
+            }
             Phase::Idle | Phase::Received(_) => {}
         }
     }
 
-    fn must_wait_for_storage(&self, context: &Context) -> bool {
-        if self.yield_tick_count < MAX_YIELD_TIMEOUT_COUNT * context.election_ticks {
-            context.storage.is_near_backlog()
-        } else {
-            context.storage.get_health().is_backlogged
+    /// A repair requests at least one chunk in each election timeout, unless the write buffer is at its limit.
+    fn must_wait_for_storage(&self, context: &Context, is_optional: bool) -> bool {
+        let storage = &context.storage;
+        if self.paused_tick_count >= context.election_ticks {
+            return storage.is_buffer_limit_exceeded();
         }
+        let may_yield = is_optional && self.yield_tick_count < MAX_YIELD_TIMEOUT_COUNT * context.election_ticks;
+        storage.get_health().is_backlogged || (may_yield && storage.is_near_backlog())
     }
 
     /// Installs the received chunk if the store is at its index. Returns whether it did.
@@ -135,14 +142,16 @@ impl RepairReceiver {
     }
 
     pub fn request_chunk(&mut self, core: &Core, context: &mut Context) {
-        if core.is_intact() || !matches!(self.phase, Phase::Idle) || self.must_wait_for_storage(context) {
+        if core.is_intact() || !matches!(self.phase, Phase::Idle) {
             return;
         }
-        // The reserve of a full disk is for the log, unless the group may need this replica to serve.
-        let has_other_leader = ![raft::INVALID_ID, core.id.0].contains(&core.raft.leader_id);
-        if self.has_intact_source && has_other_leader && context.storage.get_health().is_full {
+        // Otherwise the group may need this replica to serve.
+        let is_optional = self.has_intact_source && ![raft::INVALID_ID, core.id.0].contains(&core.raft.leader_id);
+        // The reserve of a full disk is for the log.
+        if self.must_wait_for_storage(context, is_optional) || (is_optional && context.storage.get_health().is_full) {
             return;
         }
+        self.paused_tick_count = 0;
         let members = core.get_configuration().iterate_members();
         let mut sources: Vec<_> = members.filter(|&id| id != core.id && !context.cluster.is_removed(id)).collect();
         sources.sort_by_key(|id| id.0 != core.raft.leader_id);

@@ -76,6 +76,31 @@ fn test_copy_continues_after_a_handoff_and_after_a_silence_of_its_receiver() {
 }
 
 #[test]
+fn test_copy_that_is_interrupted_late_sends_only_its_rest_or_starts_again_once() {
+    let copy_bytes = measure_copy_bytes();
+    let (rest_bytes, whole_bytes) = (1..copy_bytes * 2 / 3, copy_bytes..2 * copy_bytes);
+    for (placement, isolated_index, expected_bytes) in
+        [([1, 0, 3], None, &rest_bytes), ([0, 1, 3], Some(3), &rest_bytes), ([1, 0, 3], Some(0), &whole_bytes)]
+    {
+        let mut cluster = interrupt_copy();
+        let earlier_bytes = sum_sent_bytes(&cluster);
+        if let Some(index) = isolated_index {
+            cluster.isolate_machine(index);
+        }
+        cluster.set_placement(GROUP, placement.to_vec());
+        write_many(&mut cluster, 3);
+        cluster.run_for(8 * SECOND);
+        cluster.network.cut_links.clear();
+        cluster.verify_groups();
+        let later_bytes = sum_sent_bytes(&cluster) - earlier_bytes;
+        assert!(
+            expected_bytes.contains(&later_bytes),
+            "isolated_index={isolated_index:?}, later_bytes={later_bytes}, copy_bytes={copy_bytes}"
+        );
+    }
+}
+
+#[test]
 fn test_copy_starts_again_after_the_loss_of_its_source() {
     for lose_machine in [Cluster::isolate_machine, Cluster::kill_process] {
         let mut cluster = interrupt_copy();
@@ -100,6 +125,26 @@ fn test_copy_starts_again_after_a_restart_of_either_end() {
             write_many(&mut cluster, 2);
             cluster.verify_groups();
         }
+    }
+}
+
+#[test]
+fn test_copy_is_sent_once_more_to_a_receiver_that_restarts_from_a_checkpoint_within_it() {
+    let copy_bytes = measure_copy_bytes();
+    for stop_machine in [Cluster::kill_process, Cluster::cut_power] {
+        let mut cluster = interrupt_copy();
+        cluster.wait_until(|cluster| cluster.get_host(3).begin_checkpoint().is_some());
+        write_many(&mut cluster, 2);
+        cluster.run_for(SECOND);
+        stop_machine(&mut cluster, 3);
+        write_many(&mut cluster, 2);
+        cluster.start_machine(3);
+        assert!(!cluster.get_host(3).has_replica(GROUP));
+        let earlier_bytes = sum_sent_bytes(&cluster);
+        cluster.verify_groups();
+        let later_bytes = sum_sent_bytes(&cluster) - earlier_bytes;
+        let expected_bytes = copy_bytes * 2 / 3..copy_bytes * 4 / 3;
+        assert!(expected_bytes.contains(&later_bytes), "later_bytes={later_bytes}, copy_bytes={copy_bytes}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of several hosts on a simulated network and simulated disks.
 
+mod bulk_pacing;
 mod concurrent_moves;
 mod disk_proofs;
 mod file_copies;

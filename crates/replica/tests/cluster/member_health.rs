@@ -364,7 +364,13 @@ fn begin_read(cluster: &mut Cluster, index: usize, is_point_read: bool) -> Prefe
         storage.prefetch_values(SpaceId(1), &mut [&key].into_iter(), (0, 0));
     } else {
         let range = KeyRange { start: key, ..KeyRange::ALL };
-        let extent = ScanExtent { range, direction: Direction::Forward, max_entry_count: 1, max_size_bytes: 1 };
+        let extent = ScanExtent {
+            range,
+            direction: Direction::Forward,
+            max_entry_count: 1,
+            max_size_bytes: 1,
+            measure_value: <[u8]>::len,
+        };
         storage.prefetch_range(SpaceId(1), || extent, (0, 0));
     }
     storage.take_prefetch_jobs().last().unwrap()

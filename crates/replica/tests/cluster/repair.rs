@@ -1,6 +1,9 @@
 //! Replicas that lose keys of their stores, or frames of their logs.
 
+use std::time::Duration;
+
 use coppicedb_replica::ReplicaConfig;
+use coppicedb_storage::memory::MemoryDisk;
 
 use crate::harness::{Cluster, GROUP, Operation, SECOND};
 
@@ -37,6 +40,46 @@ fn test_replicas_with_damage_to_different_keys_repair_each_other() {
         wait_until_intact(&mut cluster);
         cluster.verify_groups();
         assert_eq!(cluster.get_host(1).get_statistics().installed_snapshot_count, snapshot_count);
+    }
+}
+
+/// Returns how long the repair takes if the first `damaged_count` machines lose different keys, and `set_load` has
+/// loaded their disks for good.
+fn measure_loaded_repair(damaged_count: usize, set_load: fn(&MemoryDisk, bool)) -> Option<Duration> {
+    let mut cluster = create_cluster();
+    (0..damaged_count).for_each(|index| set_load(&cluster.machines[index].disk, true));
+    cluster.run_for(SECOND);
+    (0..damaged_count).for_each(|index| damage_keys(&mut cluster, index, index as u8));
+    let duration = cluster.run_until(120 * SECOND, |cluster| {
+        (0..damaged_count).all(|index| cluster.get_host(index).get_statistics().finished_repair_count > 0)
+    })?;
+    cluster.machines.iter().for_each(|machine| set_load(&machine.disk, false));
+    wait_until_intact(&mut cluster);
+    cluster.verify_groups();
+    Some(duration)
+}
+
+#[test]
+fn test_repair_yields_to_a_storage_near_its_backlog_but_finishes() {
+    let idle_duration = measure_loaded_repair(1, |_, _| {}).unwrap();
+    let duration = measure_loaded_repair(1, MemoryDisk::set_near_backlog);
+    assert!(
+        duration.is_some_and(|duration| (2 * idle_duration..25 * SECOND).contains(&duration)),
+        "duration={duration:?}, idle_duration={idle_duration:?}"
+    );
+}
+
+#[test]
+fn test_repair_that_the_group_waits_for_does_not_yield() {
+    let duration = measure_loaded_repair(3, MemoryDisk::set_near_backlog);
+    assert!(duration.is_some_and(|duration| duration < 3 * SECOND), "duration={duration:?}");
+}
+
+#[test]
+fn test_repair_keeps_a_minimum_rate_while_writes_are_refused() {
+    for damaged_count in [1, 3] {
+        let duration = measure_loaded_repair(damaged_count, MemoryDisk::set_backlogged);
+        assert!(duration.is_some(), "damaged_count={damaged_count}");
     }
 }
 

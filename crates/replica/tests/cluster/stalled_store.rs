@@ -105,6 +105,26 @@ fn test_group_commits_while_one_follower_is_down_and_the_checkpoint_of_the_other
 }
 
 #[test]
+#[should_panic(expected = "known issue 232")]
+fn test_group_commits_while_one_follower_is_down_and_the_other_is_far_behind() {
+    let mut cluster = Cluster::with_group(3, ReplicaConfig::default());
+    block_checkpoint(&mut cluster, 2, 64 << 20);
+    for number in 0..200u32 {
+        let (key, value) = (Key::copy_from_slice(&number.to_be_bytes()), Bytes::from(vec![0; 128 << 10]));
+        cluster.get_host(0).get_leader_store(GROUP).unwrap().write(Effect::Put { column: Column(9), key, value });
+        cluster.write_durably(GROUP);
+    }
+    cluster.kill_process(1);
+    let id = cluster.submit_operation(0, GROUP, Operation::Write).unwrap();
+    let duration = cluster.run_until(20 * SECOND, |cluster| cluster.oracle.is_acknowledged(id));
+
+    // The group commits again once the follower's disk works.
+    cluster.machines[2].are_checkpoints_blocked = false;
+    cluster.write_durably(GROUP);
+    assert!(duration.is_some(), "known issue 232: the write has not committed");
+}
+
+#[test]
 fn test_leader_is_paced_to_a_needed_follower_whose_memory_stays_bounded() {
     const ALLOWANCE_BYTES: usize = 1 << 20;
     let config = ReplicaConfig { max_uncommitted_bytes: ALLOWANCE_BYTES, ..Default::default() };

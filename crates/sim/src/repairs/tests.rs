@@ -231,7 +231,7 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
         let own_group_ids = simulation.list_target_groups(0);
         simulation.get_world().machines[0].disk.set_free_bytes(7 * TABLE_BYTES);
         [3, 6, 9].into_iter().for_each(|machine| simulation.get_world().stop_process(machine, Termination::PowerLoss));
-        let mut blocked_moves = Vec::new();
+        let (mut blocked_moves, mut capacity_bytes) = (Vec::new(), 0);
         let (mut item_bytes, mut min_blocked_bytes, mut max_item_bytes) = (0, 0, Vec::new());
         let end = simulation.get_time() + 180 * SECOND;
         while simulation.get_time() < end {
@@ -246,7 +246,7 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
             ensure!(100 * node.disk_free_bytes >= 15 * node.disk_capacity_bytes, "repairs have filled {node:?}");
             // Items may take 85% of the usable space over the amplification plus a tenth.
             let amplification = (1.1 * measure_amplification(simulation, &status)).min(2.0);
-            item_bytes = node.size_bytes;
+            (item_bytes, capacity_bytes) = (node.size_bytes, node.disk_capacity_bytes);
             let blocked_groups = status.groups.iter().filter(|group| !group.members.contains(&node.id));
             let data_groups = blocked_groups.filter(|group| group.id != GroupId::CONTROLLER);
             min_blocked_bytes = data_groups.map(|group| group.size_bytes).min().unwrap_or_default();
@@ -258,7 +258,9 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
             blocked_moves = status.blocked_moves;
         }
         let group_ids = simulation.list_target_groups(0);
-        ensure!(group_ids.len() > own_group_ids.len(), "machine 0 has only group_ids={group_ids:?}");
+        ensure!(group_ids.len() >= own_group_ids.len() + 3, "machine 0 has only group_ids={group_ids:?}");
+        // The operations guide allows for files of 1.5 times the items, and for 15% of free space.
+        ensure!(150 * item_bytes <= 85 * capacity_bytes, "item_bytes={item_bytes}, capacity_bytes={capacity_bytes}");
         // The replicas have fit at some time, and the smallest other one does not fit now.
         let (last_bytes, highest_bytes) =
             max_item_bytes.last().zip(max_item_bytes.iter().max()).context("no status")?;
@@ -269,6 +271,33 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
         ensure!(causes == [(BlockCause::DiskSpace, &expected_ids)], "{blocked_moves:?}, expected_ids={expected_ids:?}");
         simulation.get_world().machines[0].disk.set_free_bytes(1 << 40);
         Ok(())
+    });
+}
+
+#[test]
+fn test_controller_keeps_three_zones_while_a_drain_takes_it_from_five_replicas_to_three() {
+    run_test(0, 9, async |simulation| {
+        let list_voter_machines = || {
+            let map = simulation.find_latest_map().expect("a node is running");
+            let members = map.groups[&GroupId::CONTROLLER].members.iter();
+            Vec::from_iter(members.filter_map(|&node_id| simulation.get_world().find_machine(node_id)))
+        };
+        let machines = list_voter_machines();
+        let count_zone_voters =
+            |machine| machines.iter().filter(|&other| other % ZONE_COUNT == machine % ZONE_COUNT).count();
+        let machine =
+            *machines.iter().find(|&&machine| count_zone_voters(machine) == 1).context("no voter is alone")?;
+        let node_id = simulation.get_world().machines[machine].node_id.context("the machine has no node")?;
+        simulation.send_admin_request(AdminRequest::DrainNode { node_id }).await.context("the drain failed")?;
+        loop {
+            let machines = list_voter_machines();
+            let zones = BTreeSet::from_iter(machines.iter().map(|machine| machine % ZONE_COUNT));
+            ensure!(zones.len() == ZONE_COUNT, "the controller has voters on machines={machines:?}");
+            if machines.len() == 3 && !machines.contains(&machine) {
+                return Ok(());
+            }
+            simulation.sleep_for(TARGET_POLL_INTERVAL).await;
+        }
     });
 }
 

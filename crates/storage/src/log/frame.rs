@@ -2,7 +2,7 @@
 //! block, from which any one other block can be reconstructed.
 
 use bytes::{Buf, BufMut};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use crate::{BLOCK_BYTES, CheckpointId};
 
@@ -172,8 +172,20 @@ impl FrameHeader {
         let mut body = self.get_body(data)?.to_vec();
         body[self.payload_bytes..].fill(0);
         let max_bytes = if self.payload_bytes <= MAX_CORRECTED_BYTES { self.payload_bytes } else { 0 };
-        correct_bit(&mut body, max_bytes, |body| xxh3_64_with_seed(body, 0) == self.body_checksum)
-            .then(|| body[..self.payload_bytes].to_vec())
+        // The bytes before a block are hashed once for all its bits, which halves the search.
+        let mut prefix_hasher = Xxh3Default::new();
+        for offset in (0..max_bytes.max(1)).step_by(BLOCK_BYTES) {
+            let is_valid = |suffix: &[u8]| {
+                let mut hasher = prefix_hasher.clone();
+                hasher.update(suffix);
+                hasher.digest() == self.body_checksum
+            };
+            if correct_bit(&mut body[offset..], BLOCK_BYTES.min(max_bytes - offset), is_valid) {
+                return Some(body[..self.payload_bytes].to_vec());
+            }
+            prefix_hasher.update(&body[offset..body.len().min(offset + BLOCK_BYTES)]);
+        }
+        None
     }
 
     /// Returns whether `data` starts with an intact or damaged header that has either of the two checksums.
@@ -207,5 +219,29 @@ impl AlignedBuffer {
         }
         let start = self.0.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
         &mut self.0[start..start + size_bytes]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_flipped_bit_of_any_block_is_corrected_without_the_parity() {
+        let payload: Vec<u8> = (0..2 * BLOCK_BYTES + 100).map(|index| (index % 251) as u8).collect();
+        let mut buffer = AlignedBuffer::default();
+        let intact_frame = FrameHeader::default().encode_frame(7, &payload, &mut buffer);
+        for index in [0, BLOCK_BYTES - 1, BLOCK_BYTES, 2 * BLOCK_BYTES, payload.len() - 1] {
+            let mut frame = intact_frame.to_vec();
+            frame[HEADER_BYTES + payload.len()..].fill(0xa5);
+            frame[HEADER_BYTES + index] ^= 0x80;
+            let decode_payload = |frame: &[u8], correction| {
+                FrameHeader::decode_frame(7, frame, correction, |_| true).map(|(_, payload)| payload)
+            };
+            assert_eq!(decode_payload(&frame, Correction::Block), None, "index={index}");
+            assert_eq!(decode_payload(&frame, Correction::BlockOrBit).as_ref(), Some(&payload), "index={index}");
+            frame[HEADER_BYTES + index] ^= 1;
+            assert_eq!(decode_payload(&frame, Correction::BlockOrBit), None, "index={index}");
+        }
     }
 }

@@ -207,6 +207,7 @@ impl Engine for MemoryDisk {
             used_bytes: state.image.engine.size_bytes + state.imported_bytes,
             is_cold: state.is_cold,
             is_backlogged: state.is_backlogged,
+            is_near_backlog: state.is_near_backlog,
             stalled_compaction_tick_count: state.stalled_compaction_tick_count,
             background: state.background,
             ..Default::default()

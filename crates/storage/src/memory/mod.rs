@@ -45,6 +45,7 @@ struct DiskState {
     reserve_bytes: (u64, u64),
     is_cold: bool,
     is_backlogged: bool,
+    is_near_backlog: bool,
     stalled_compaction_tick_count: u32,
     background: BackgroundStatistics,
     /// Writes and syncs that succeed before all of them fail.
@@ -91,6 +92,7 @@ impl MemoryDisk {
             reserve_bytes: (0, 0),
             is_cold: false,
             is_backlogged: false,
+            is_near_backlog: false,
             stalled_compaction_tick_count: 0,
             background: BackgroundStatistics::default(),
             remaining_operation_count: None,
@@ -164,6 +166,11 @@ impl MemoryDisk {
     /// Sets whether the engine reports that its compaction is behind.
     pub fn set_backlogged(&self, is_backlogged: bool) {
         self.0.lock().is_backlogged = is_backlogged;
+    }
+
+    /// Sets whether the engine reports that its compaction is almost behind.
+    pub fn set_near_backlog(&self, is_near_backlog: bool) {
+        self.0.lock().is_near_backlog = is_near_backlog;
     }
 
     /// Sets for how many ticks the engine reports that its compaction has made no progress.

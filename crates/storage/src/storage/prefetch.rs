@@ -19,6 +19,10 @@ use crate::{Engine, LookupStep, ReadAhead, SpaceId, Storage, StorageError, Stora
 
 /// With this many jobs outstanding, callers read for themselves.
 const MAX_PENDING_JOB_COUNT: usize = 4_096;
+/// Further bulk jobs wait. Their blocks would evict those of the finished jobs from the engine's cache before their
+/// scans have run, and they would occupy all threads.
+const MAX_STARTED_BULK_JOB_COUNT: usize = 4;
+const MIN_BULK_BYTES: usize = 64 << 10;
 const MAX_WINDOW_COUNT: usize = 32;
 /// The copies of windows take at most this much memory, or half a write buffer.
 const MAX_COPIED_BYTES: u64 = 32 << 20;
@@ -38,6 +42,8 @@ pub struct ScanExtent {
     pub direction: Direction,
     pub max_entry_count: usize,
     pub max_size_bytes: usize,
+    /// Returns what a value counts towards `max_size_bytes`.
+    pub measure_value: fn(&[u8]) -> usize,
 }
 
 /// When a long scan yields to requests.
@@ -76,6 +82,12 @@ impl PrefetchJob {
     /// Returns whether the job reads single values. Such jobs cost less CPU in one batch, while a scan would delay it.
     pub fn is_point_read(&self) -> bool {
         matches!(self.target, Target::Values(..))
+    }
+
+    /// Returns whether the job reads a large part of a range that spans hash keys.
+    fn is_bulk(&self) -> bool {
+        let Target::Range(extent, _) = &self.target else { return false };
+        extent.max_size_bytes >= MIN_BULK_BYTES && find_shared_position(&extent.range).is_none()
     }
 
     /// Returns the number of keys of a point read, and otherwise 0.
@@ -136,7 +148,7 @@ impl PrefetchJob {
 fn read_short_range(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent) -> Option<CollectedRange> {
     find_shared_position(&extent.range).filter(|_| extent.max_entry_count > MAX_KEY_COUNT)?;
     let mut collector = RangeCollector::new(&extent.range, Direction::Forward);
-    let size = ReadAhead { max_bytes: 2 * extent.max_size_bytes.min(MAX_VALUE_BYTES), may_pause: false };
+    let size = ReadAhead { max_bytes: extent.max_size_bytes.saturating_mul(2).min(MAX_VALUE_BYTES), may_pause: false };
     let step =
         engine.read_range(space, &extent.range, size, &mut |key, value| collector.add_entry(key, value, true))?;
     collector.into_passed_range(step.pause_key.as_ref())
@@ -154,12 +166,13 @@ fn scan_extent(
     let mut size_bytes = 0;
     let mut visit = |key: &[u8], value: &[u8]| {
         entry_count += 1;
-        size_bytes += value.len();
+        // A step that has reached its size also needs the next entry, at which the following step starts.
         let is_complete = entry_count >= extent.max_entry_count || size_bytes >= extent.max_size_bytes;
+        size_bytes += (extent.measure_value)(value);
         collector.add_entry(key, value, !is_complete)
     };
     // The caller's step reads no file, so it gets further with the same work.
-    let step = engine.scan_step(space, &extent.range, extent.direction, max_step_work.saturating_mul(2), &mut visit);
+    let step = engine.scan_extent(space, extent, max_step_work.saturating_mul(2), &mut visit);
     collector.into_passed_range(step.ok()?.pause_key.as_ref())
 }
 
@@ -184,6 +197,8 @@ struct QueueProgress {
 #[derive(Default)]
 pub(super) struct Prefetches {
     new_jobs: Vec<PrefetchJob>,
+    waiting_bulk_jobs: VecDeque<PrefetchJob>,
+    started_bulk_job_count: usize,
     /// Each kind has its own threads, so one can hang while the other proceeds.
     point_reads: QueueProgress,
     scans: QueueProgress,
@@ -286,9 +301,14 @@ impl Storage {
         false
     }
 
-    /// Returns the jobs that were created since the last call.
+    /// Returns the jobs that should start now.
     pub fn take_prefetch_jobs(&mut self) -> impl Iterator<Item = PrefetchJob> {
-        self.prefetches.new_jobs.drain(..)
+        let Prefetches { new_jobs, waiting_bulk_jobs, started_bulk_job_count, .. } = &mut self.prefetches;
+        let job_count = waiting_bulk_jobs.len().min(MAX_STARTED_BULK_JOB_COUNT - *started_bulk_job_count);
+        *started_bulk_job_count += job_count;
+        let checkpoint_count = self.counters.checkpoint_count;
+        new_jobs.extend(waiting_bulk_jobs.drain(..job_count).map(|job| PrefetchJob { checkpoint_count, ..job }));
+        new_jobs.drain(..)
     }
 
     /// Returns the tag of a prefetch that has finished, once.
@@ -310,6 +330,7 @@ impl Storage {
             return self.prefetches.new_jobs.push(PrefetchJob { checkpoint_count, is_repeated: true, ..job });
         }
         self.prefetches.get_queue(&job).pending_job_count -= 1;
+        self.prefetches.started_bulk_job_count -= usize::from(job.is_bulk());
         match job.target {
             Target::Window(range, _, copy) => {
                 let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
@@ -416,7 +437,11 @@ impl Storage {
         let max_step_work = self.layers.max_step_work;
         let job = PrefetchJob { engine, space, target, tag, checkpoint_count, max_step_work, is_repeated: false };
         self.prefetches.get_queue(&job).pending_job_count += 1;
-        self.prefetches.new_jobs.push(job);
+        if job.is_bulk() {
+            self.prefetches.waiting_bulk_jobs.push_back(job);
+        } else {
+            self.prefetches.new_jobs.push(job);
+        }
         self.prefetches.tagged_job_count += u64::from(tag.is_some());
         self.counters.prefetch_count += 1;
     }

@@ -70,7 +70,13 @@ fn test_partial_scan_is_prefetched_once() {
     let storage = &mut open_long_hash_key(true);
     for needs_prefetch in [true, false] {
         for (range, direction, limit) in list_partial_scans() {
-            let extent = ScanExtent { range: range.clone(), direction, max_entry_count: limit, max_size_bytes: 999 };
+            let extent = ScanExtent {
+                range: range.clone(),
+                direction,
+                max_entry_count: limit,
+                max_size_bytes: 999,
+                measure_value: <[u8]>::len,
+            };
             assert_eq!(storage.prefetch_range(SPACE, || extent, (0, 0)), needs_prefetch, "range={range:?}");
             let events: Vec<_> = storage.take_prefetch_jobs().map(|job| job.run()).collect();
             events.into_iter().for_each(|event| storage.handle_event(event));

@@ -31,8 +31,13 @@ fn test_late_prefetch_never_returns_a_replaced_value() {
             20..24 => {
                 let range = generate_range(&mut rng);
                 let direction = [Direction::Forward, Direction::Backward][rng.usize(..2)];
-                let extent =
-                    ScanExtent { range, direction, max_entry_count: rng.usize(1..30), max_size_bytes: 1 << 20 };
+                let extent = ScanExtent {
+                    range,
+                    direction,
+                    max_entry_count: rng.usize(1..30),
+                    max_size_bytes: 1 << 20,
+                    measure_value: <[u8]>::len,
+                };
                 opened.storage.prefetch_range(SpaceId(rng.u64(..4)), || extent, (0, 0));
                 events.extend(opened.storage.take_prefetch_jobs().map(|job| job.run()));
             }
@@ -86,8 +91,13 @@ fn test_prefetched_range_and_absent_key_are_not_read_again() {
     complete_checkpoint(&mut opened, "state");
     let storage = &mut opened.storage;
     let range = KeyRange::from_prefix(&[7; 13]);
-    let extent =
-        ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    let extent = ScanExtent {
+        range: range.clone(),
+        direction: Direction::Forward,
+        max_entry_count: 9,
+        max_size_bytes: 99,
+        measure_value: <[u8]>::len,
+    };
     assert!(storage.prefetch_range(SpaceId(1), || extent, (0, 0)));
     assert!(storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(b"absent")].into_iter(), (0, 1)));
     let events: Vec<_> = storage.take_prefetch_jobs().map(|job| job.run()).collect();
@@ -139,8 +149,13 @@ fn test_listed_range_that_lacks_a_value_is_read_by_key_and_then_as_a_range() {
     let storage = &mut opened.storage;
     let range = KeyRange::from_prefix(&[7; 13]);
     storage.scan(SpaceId(1), &range, Direction::Forward, &mut |_, _| true);
-    let extent =
-        ScanExtent { range: range.clone(), direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    let extent = ScanExtent {
+        range: range.clone(),
+        direction: Direction::Forward,
+        max_entry_count: 9,
+        max_size_bytes: 99,
+        measure_value: <[u8]>::len,
+    };
     assert!(!storage.prefetch_range(SpaceId(1), || extent.clone(), (0, 0)));
 
     // The list still names the deleted key, so the point read cannot complete it.
@@ -178,8 +193,13 @@ fn test_each_job_of_a_batch_gets_its_own_values() {
     }
     complete_checkpoint(&mut opened, "state");
     let storage = &mut opened.storage;
-    let extent =
-        ScanExtent { range: KeyRange::ALL, direction: Direction::Forward, max_entry_count: 9, max_size_bytes: 99 };
+    let extent = ScanExtent {
+        range: KeyRange::ALL,
+        direction: Direction::Forward,
+        max_entry_count: 9,
+        max_size_bytes: 99,
+        measure_value: <[u8]>::len,
+    };
     assert!(storage.prefetch_values(SpaceId(1), &mut keys.iter(), (0, 1)));
     assert!(storage.prefetch_range(SpaceId(2), || extent, (0, 2)));
     assert!(storage.prefetch_values(SpaceId(3), &mut keys.iter(), (0, 3)));
@@ -246,5 +266,24 @@ fn test_scans_yield_to_queueing_reads_in_the_order_of_their_priority() {
             assert!(!storage.prepare_scan_step(SpaceId(space), &KeyRange::ALL, 100, priority));
         }
         assert_eq!(storage.take_prefetch_jobs().count(), expected_job_count, "pending_count={pending_count}");
+    }
+}
+
+#[test]
+fn test_large_scans_start_a_few_at_a_time_in_order_and_delay_no_small_one() {
+    let mut opened = open_cold_storage();
+    let storage = &mut opened.storage;
+    for index in 0..=10 {
+        let max_size_bytes = if index < 10 { 1 << 20 } else { 1 << 10 };
+        let (range, direction, measure_value) = (KeyRange::ALL, Direction::Forward, <[u8]>::len);
+        let extent = ScanExtent { range, direction, max_entry_count: 999, max_size_bytes, measure_value };
+        assert!(storage.prefetch_range(SpaceId(1), || extent, (0, index)));
+    }
+    for expected_indexes in [&[10, 0, 1, 2, 3][..], &[4, 5, 6, 7], &[8, 9], &[]] {
+        let jobs: Vec<_> = storage.take_prefetch_jobs().collect();
+        assert_eq!(storage.take_prefetch_jobs().count(), 0);
+        jobs.into_iter().for_each(|job| storage.handle_event(job.run()));
+        let indexes: Vec<_> = std::iter::from_fn(|| Some(storage.pop_finished_prefetch()?.1)).collect();
+        assert_eq!(indexes, expected_indexes);
     }
 }

@@ -24,7 +24,7 @@ pub use contents::TableTotals;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{
     BackgroundStatistics, DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, LookupStep,
-    ReadAhead, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer, WriteLoad,
+    ReadAhead, ScanExtent, ScanStep, SpaceId, StorageError, Visitor, WriteBuffer, WriteLoad,
 };
 pub use merge_worker::{Merge, MergeStep};
 pub use scrubber::{RepairStep, Scrubber};
@@ -132,6 +132,21 @@ impl Engine for StoreEngine {
         let contents = self.stores.get_contents();
         let Some((layout, column)) = contents.find_layout(space) else { return Some(ScanStep::default()) };
         read::read_range(&*self.stores.directory, layout, (column, range), size, visit)
+    }
+
+    fn scan_extent(
+        &self,
+        space: SpaceId,
+        extent: &ScanExtent,
+        max_work: usize,
+        visit: &mut Visitor<'_>,
+    ) -> Result<ScanStep, StorageError> {
+        let contents = self.stores.get_contents();
+        let Some((layout, column)) = contents.find_layout(space) else { return Ok(ScanStep::default()) };
+        let max_work = max_work.max(self.min_step_work);
+        let StoreSet { directory, block_cache, .. } = &*self.stores;
+        let result = read::scan_extent(&**directory, block_cache, layout, (column, extent), max_work, visit);
+        result.map_err(|error| self.handle_read_error(error))
     }
 
     fn write_checkpoint(&self, changes: &WriteBuffer, metadata: &[u8]) -> Result<(), StorageError> {

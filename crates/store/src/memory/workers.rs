@@ -99,8 +99,8 @@ impl Scheduler for Arc<InlineWorkers> {
     }
 
     fn complete_status(&self, status: EngineStatus) -> EngineStatus {
-        let EngineStatus { is_cold, is_backlogged, stalled_compaction_tick_count, .. } =
+        let EngineStatus { is_cold, is_backlogged, is_near_backlog, stalled_compaction_tick_count, .. } =
             self.volume.get_status().unwrap_or_default();
-        EngineStatus { is_cold, is_backlogged, stalled_compaction_tick_count, ..status }
+        EngineStatus { is_cold, is_backlogged, is_near_backlog, stalled_compaction_tick_count, ..status }
     }
 }

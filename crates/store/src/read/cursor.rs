@@ -30,6 +30,13 @@ pub(crate) struct ReadOptions<'a> {
     pub max_read_bytes: u64,
 }
 
+/// The size of a scan, in two units.
+#[derive(Clone, Copy)]
+pub(crate) struct ScanSize {
+    pub entry_count: usize,
+    pub size_bytes: usize,
+}
+
 enum BlockContents {
     /// These file offsets of the cursor's buffer.
     Buffered(Range<u64>),
@@ -48,6 +55,8 @@ pub(super) struct TableCursor {
     buffer: ExtentBuffer,
     /// The size limit of the last read, or `None` before the first one.
     read_bytes: Option<u64>,
+    /// The size of the first read, if that exceeds [`ReadOptions::first_read_bytes`].
+    planned_bytes: u64,
     contents: BlockContents,
     entries: BlockEntries,
     /// Those of `entries` that were not passed yet.
@@ -65,6 +74,7 @@ impl TableCursor {
             cached_contents: None,
             buffer: ExtentBuffer::default(),
             read_bytes: None,
+            planned_bytes: 0,
             contents: BlockContents::Owned(Bytes::new()),
             entries: BlockEntries::default(),
             entry_indexes: 0..0,
@@ -135,6 +145,36 @@ impl TableCursor {
         self.cached_contents = None;
     }
 
+    /// Estimates the number of values and the stored size of the blocks that the unread keys need.
+    pub fn measure_unread_part(&self) -> ScanSize {
+        let size_bytes = self.measure_blocks(&self.unread);
+        let fraction = size_bytes as f64 / self.table.get_record().data_bytes.max(1) as f64;
+        let entry_count = (self.table.measure_values().0 as f64 * fraction).ceil() as usize;
+        ScanSize { entry_count, size_bytes: size_bytes as usize }
+    }
+
+    fn measure_blocks(&self, range: &KeyRange) -> u64 {
+        let offsets = if range.is_empty() { None } else { self.table.find_extent(range) };
+        offsets.map_or(0, |offsets| offsets.end - offsets.start)
+    }
+
+    /// Returns the bound at which the block ends that follows `size_bytes` of unread blocks, if there are so many.
+    pub fn find_bound(&self, size_bytes: u64) -> Option<Key> {
+        let offsets =
+            self.table.find_extent(&self.unread).filter(|offsets| offsets.end - offsets.start > size_bytes)?;
+        let index = &self.table.get_tail().index;
+        match self.direction {
+            Direction::Forward => Some(index.get_next_block(&index.find_offset(offsets.start + size_bytes)?)?.start),
+            Direction::Backward => Some(index.find_offset(offsets.end - 1 - size_bytes)?.start),
+        }
+    }
+
+    /// Makes the first read cover the unread keys before `bound`, or all of them, in up to `max_bytes`.
+    pub fn plan_first_read(&mut self, bound: Option<&Key>, max_bytes: u64) {
+        let range = bound.map(|bound| self.unread.split_at(bound, self.direction).0.intersect(&self.unread));
+        self.planned_bytes = self.measure_blocks(range.as_ref().unwrap_or(&self.unread)).min(max_bytes);
+    }
+
     /// Looks up the block in which the unread keys begin.
     fn find_next_block(&mut self) {
         if self.next_block.is_some() || self.unread.is_empty() {
@@ -151,15 +191,14 @@ impl TableCursor {
         if self.cached_contents.is_some() || self.buffer.get_bytes(&block.offsets).is_some() {
             return None;
         }
-        self.cached_contents = options.cache.and_then(|cache| cache.get_block(self.table.get_id(), block.index));
-        let read_bytes = self.read_bytes.map_or(options.first_read_bytes, |size_bytes| {
+        let find_cached_block = |index| options.cache?.get_block(self.table.get_id(), index);
+        self.cached_contents = find_cached_block(block.index);
+        let read_bytes = self.read_bytes.map_or(options.first_read_bytes.max(self.planned_bytes), |size_bytes| {
             size_bytes.saturating_mul(READ_GROWTH_FACTOR).max(MIN_READ_AHEAD_BYTES).min(options.max_read_bytes)
         });
-        if self.cached_contents.is_some() {
-            self.read_bytes.get_or_insert(0);
+        if self.cached_contents.is_some() && self.read_bytes.is_some() {
             return None;
         }
-        self.read_bytes = Some(read_bytes);
         let mut offsets = block.offsets.clone();
         if read_bytes > offsets.end - offsets.start {
             let range = last_bound.map(|bound| self.unread.split_at(bound, self.direction).0.intersect(&self.unread));
@@ -175,6 +214,16 @@ impl TableCursor {
                 }
             }
         }
+        // A page starts in the last block of the previous one, so that block alone does not replace a planned read.
+        let is_middle_cached = || {
+            let middle_block = self.table.get_tail().index.find_offset(offsets.start.midpoint(offsets.end));
+            middle_block.is_some_and(|block| find_cached_block(block.index).is_some())
+        };
+        if self.cached_contents.is_some() && (offsets == block.offsets || is_middle_cached()) {
+            self.read_bytes = Some(0);
+            return None;
+        }
+        self.read_bytes = Some(read_bytes);
         Some(ExtentRead { file: self.table.get_readable_file()?, offsets, buffer: &mut self.buffer })
     }
 

@@ -10,8 +10,8 @@ use std::cmp::Ordering;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use smallvec::SmallVec;
 
-pub(crate) use super::cursor::ReadOptions;
 use super::cursor::TableCursor;
+pub(crate) use super::cursor::{ReadOptions, ScanSize};
 use crate::StoreError;
 use crate::table::Table;
 use crate::table::buffer::read_extents;
@@ -22,6 +22,9 @@ use crate::table::key::find_shared_prefix;
 pub(crate) const BYTES_PER_WORK_UNIT: usize = 2 << 10;
 /// A cursor that passes more range deletions before its first block is left out of the first batch of reads.
 const MAX_INITIAL_SKIP_COUNT: usize = 32;
+/// Planned reads exceed their estimate by this factor. Beyond them, each table costs a further wait for the disk.
+const PLANNED_READ_FACTOR: f64 = 1.25;
+const MAX_PLANNED_BYTES: usize = 1 << 20;
 
 /// The reason why [`MergingCursor::visit_entries`] has returned.
 #[derive(Debug, PartialEq, Eq)]
@@ -90,6 +93,23 @@ impl MergingCursor {
             }
         }
         merging
+    }
+
+    /// Makes the first read of each table end at one key, which a scan of `size` is not expected to pass. It must
+    /// precede [`Self::visit_entries`].
+    pub fn plan_first_reads(&mut self, size: ScanSize) {
+        let parts: SmallVec<[_; 24]> = self.sources.iter().map(|source| source.cursor.measure_unread_part()).collect();
+        let Some(largest_index) = (0..parts.len()).max_by_key(|&index| parts[index].size_bytes) else { return };
+        // The live data is between the largest part, if the others only replace its entries, and the sum of all.
+        let compute_fraction = |limit: usize, select: fn(&ScanSize) -> usize| {
+            2.0 * limit as f64 / (parts.iter().map(select).sum::<usize>() + select(&parts[largest_index])) as f64
+        };
+        let fraction = compute_fraction(size.entry_count, |part| part.entry_count)
+            .min(compute_fraction(size.size_bytes.min(MAX_PLANNED_BYTES), |part| part.size_bytes));
+        let scale_size = |size_bytes: usize| (size_bytes as f64 * fraction * PLANNED_READ_FACTOR) as u64;
+        let bound = self.sources[largest_index].cursor.find_bound(scale_size(parts[largest_index].size_bytes));
+        let max_bytes = scale_size(parts.iter().map(|part| part.size_bytes).sum());
+        self.sources.iter_mut().for_each(|source| source.cursor.plan_first_read(bound.as_ref(), max_bytes));
     }
 
     /// Visits keys with their values, or `None` for a tombstone, until `self.work` reaches `max_work`. It does not

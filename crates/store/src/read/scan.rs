@@ -5,10 +5,10 @@
 use std::sync::atomic::Ordering;
 
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
-use coppicedb_storage::{ReadAhead, ScanStep, Visitor};
+use coppicedb_storage::{ReadAhead, ScanExtent, ScanStep, Visitor};
 
 use super::BlockCache;
-use super::merging::{MergingCursor, ReadOptions, Stop};
+use super::merging::{MergingCursor, ReadOptions, ScanSize, Stop};
 use crate::directory::{Directory, IoPurpose};
 use crate::table::filter::KeyHash;
 use crate::table::key::{encode_range, find_shared_prefix};
@@ -30,14 +30,32 @@ pub fn scan_step(
     max_work: usize,
     visit: &mut Visitor<'_>,
 ) -> Result<ScanStep, StoreError> {
-    let options = ReadOptions {
+    let range = encode_range(column, &range.start, &range.end);
+    scan_slices(&create_step_options(directory, cache), layout, (&range, direction), None, max_work, visit)
+}
+
+/// Runs [`coppicedb_storage::Engine::scan_extent`] on one column of a store.
+pub fn scan_extent(
+    directory: &dyn Directory,
+    cache: &BlockCache,
+    layout: &StoreLayout,
+    (column, extent): (u8, &ScanExtent),
+    max_work: usize,
+    visit: &mut Visitor<'_>,
+) -> Result<ScanStep, StoreError> {
+    let range = encode_range(column, &extent.range.start, &extent.range.end);
+    let size = ScanSize { entry_count: extent.max_entry_count.min(max_work), size_bytes: extent.max_size_bytes };
+    scan_slices(&create_step_options(directory, cache), layout, (&range, extent.direction), Some(size), max_work, visit)
+}
+
+fn create_step_options<'a>(directory: &'a dyn Directory, cache: &'a BlockCache) -> ReadOptions<'a> {
+    ReadOptions {
         directory,
         cache: Some(cache),
         purpose: IoPurpose::Request,
         first_read_bytes: 0,
         max_read_bytes: MAX_READ_BYTES,
-    };
-    scan_slices(&options, layout, &encode_range(column, &range.start, &range.end), direction, max_work, visit)
+    }
 }
 
 /// Runs [`coppicedb_storage::Engine::read_range`] on one column of a store.
@@ -67,7 +85,7 @@ pub fn read_range(
     let mut last_key = Vec::new();
     let mut has_visited = false;
     let mut should_continue = true;
-    let result = scan_slices(&options, layout, &part, Direction::Forward, usize::MAX, &mut |key, value| {
+    let result = scan_slices(&options, layout, (&part, Direction::Forward), None, usize::MAX, &mut |key, value| {
         key.clone_into(&mut last_key);
         has_visited = true;
         should_continue = visit(key, value);
@@ -111,11 +129,12 @@ fn strip_column(table_key: &[u8]) -> Key {
     Key::copy_from_slice(decode_key(table_key).1)
 }
 
+/// `expected_size` is what `visit` will need, if that is known.
 fn scan_slices(
     options: &ReadOptions<'_>,
     layout: &StoreLayout,
-    range: &KeyRange,
-    direction: Direction,
+    (range, direction): (&KeyRange, Direction),
+    mut expected_size: Option<ScanSize>,
     max_work: usize,
     visit: &mut Visitor<'_>,
 ) -> Result<ScanStep, StoreError> {
@@ -134,10 +153,17 @@ fn scan_slices(
             return Ok(step);
         }
         let mut cursor = MergingCursor::new(&layout.list_tables(slice_index), &part, direction);
+        if let Some(size) = expected_size {
+            cursor.plan_first_reads(size);
+        }
         let stop = cursor.visit_entries(options, max_work - step.work, |key, value, deleted_key_count| {
             let Some(value) = value else { return true };
             if !std::mem::replace(&mut has_visited, true) {
                 step.leading_deleted_count += deleted_key_count;
+            }
+            if let Some(size) = &mut expected_size {
+                size.entry_count = size.entry_count.saturating_sub(1);
+                size.size_bytes = size.size_bytes.saturating_sub(value.len());
             }
             visit(decode_key(key).1, value)
         })?;

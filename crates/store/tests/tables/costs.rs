@@ -1,9 +1,9 @@
 //! The number of reads of each kind of request, and the disk space and writes of the merges.
 
 use coppicedb_model::{Direction, Key, KeyRange, TableId, build_key, get_hash_prefix};
-use coppicedb_storage::{ReadAhead, SpaceId, WriteBuffer};
+use coppicedb_storage::{ReadAhead, ScanExtent, SpaceId, WriteBuffer};
 use coppicedb_store::merge::{MergeJob, measure_backlog};
-use coppicedb_store::read::{BlockCache, get_values, read_range, scan_step};
+use coppicedb_store::read::{BlockCache, get_values, read_range, scan_extent, scan_step};
 use coppicedb_store::{Compression, StoreConfig};
 use fastrand::Rng;
 
@@ -84,6 +84,43 @@ fn test_batch_of_values_and_query_each_wait_for_the_disk_once() {
         let counts = store.directory.take_counts();
         assert_eq!((item_count, counts.batch_count), (SORT_KEY_COUNT, 1));
         assert!(counts.read_count <= store.layout.count_sorted_runs() as u64);
+    }
+}
+
+#[test]
+fn test_consecutive_pages_wait_for_the_disk_about_once_and_a_repeated_page_hardly_reads() {
+    const PAGE_COUNT: u64 = 30;
+    let store = create_aged_store(10_000);
+    for (direction, max_entry_count, max_size_bytes) in [
+        (Direction::Forward, usize::MAX, 200 * VALUE_BYTES),
+        (Direction::Backward, usize::MAX, 200 * VALUE_BYTES),
+        (Direction::Forward, 200, usize::MAX),
+    ] {
+        let cache = BlockCache::new(16 << 20);
+        let measure_value = <[u8]>::len;
+        let mut extent = ScanExtent { range: KeyRange::ALL, direction, max_entry_count, max_size_bytes, measure_value };
+        let read_page = |extent: &ScanExtent| {
+            let mut keys = Vec::new();
+            let mut visit = |key: &[u8], _: &[u8]| {
+                keys.push(Key::copy_from_slice(key));
+                keys.len() < 200
+            };
+            scan_extent(&store.directory, &cache, &store.layout, (1, extent), usize::MAX, &mut visit).unwrap();
+            assert_eq!(keys.len(), 200);
+            (keys.pop().unwrap(), store.directory.take_counts())
+        };
+        let (mut batch_count, mut read_bytes, mut repeated_bytes) = (0, 0, 0);
+        for _ in 0..PAGE_COUNT {
+            let (last_key, counts) = read_page(&extent);
+            batch_count += counts.batch_count;
+            read_bytes += counts.read_bytes;
+            repeated_bytes += read_page(&extent).1.read_bytes;
+            extent.range = extent.range.split_at(&last_key, direction).1;
+        }
+        let page_bytes = PAGE_COUNT * 200 * VALUE_BYTES as u64;
+        let message = format!("batch_count={batch_count}, read_bytes={read_bytes}, repeated_bytes={repeated_bytes}");
+        assert!(batch_count < 2 * PAGE_COUNT && read_bytes < 3 * page_bytes, "{message}");
+        assert!(repeated_bytes < page_bytes / 10, "{message}");
     }
 }
 

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, TableId, build_key, get_hash_prefix, get_next_key};
-use coppicedb_storage::{ReadAhead, SpaceId, WriteBuffer};
+use coppicedb_storage::{ReadAhead, ScanExtent, SpaceId, WriteBuffer};
 use coppicedb_store::StoreConfig;
 use coppicedb_store::merge::{MergeJob, MergePlan};
-use coppicedb_store::read::{BlockCache, get_values, read_range};
+use coppicedb_store::read::{BlockCache, get_values, read_range, scan_extent};
 use fastrand::Rng;
 
 use crate::harness::{Entries, TestStore};
@@ -118,6 +118,17 @@ impl Model {
         let mut expected_entries = self.list_entries(column, &range, direction);
         expected_entries.truncate(max_count);
         assert_eq!(entries, expected_entries, "seed={seed}, range={range:?}, direction={direction:?}");
+
+        // The size limit only sizes the reads.
+        let (max_size_bytes, measure_value) = (max_work, <[u8]>::len);
+        let extent = ScanExtent { range, direction, max_entry_count: max_count, max_size_bytes, measure_value };
+        entries.clear();
+        let mut visit = |key: &[u8], value: &[u8]| {
+            entries.push((Key::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            entries.len() < max_count
+        };
+        scan_extent(&store.directory, &store.cache, &store.layout, (column, &extent), usize::MAX, &mut visit).unwrap();
+        assert_eq!(entries, expected_entries, "seed={seed}, extent={extent:?}");
     }
 
     fn check_range_read(&mut self, store: &TestStore, seed: u64) {

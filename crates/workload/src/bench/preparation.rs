@@ -33,6 +33,7 @@ pub(super) async fn prepare_shard(
         Some(inventory) => inventory,
         None => restore_inventory(client, manifest, shard, checkpoint.as_ref()).await?,
     };
+    inventory.is_partial = checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.is_partial);
     if arguments.workload == Workload::Viral {
         inventory.set_viral_slot_count(0);
         inventory.viral_keys = ViralKeys { run_id, is_ascending: arguments.variant == Some(Variant::Ascending) };

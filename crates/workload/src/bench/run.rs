@@ -1,4 +1,4 @@
-//! The run phase: one thread for each shard of the game, and one for the history clients.
+//! The run phase: one thread for each shard of the game, one for the history clients, and one for the streams.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,8 +16,9 @@ use crate::driver::{LoadShare, drive_traffic};
 use crate::game::manifest::{Manifest, record_finish, record_start};
 use crate::game::{GameTraffic, Inventory, Mix, Shard};
 use crate::history_traffic::HistoryTraffic;
-use crate::report::{ErrorCounts, HistorySummary, Measurements, Recorder};
+use crate::report::{ErrorCounts, HistorySummary, Measurements, Recorder, StreamSummary};
 use crate::schedule::{Schedule, UNLIMITED_SECONDS, get_unix_time};
+use crate::stream_consumer::consume_streams;
 use crate::threads::{run_on_threads, run_task};
 
 const DEFAULT_STEP_SECONDS: u32 = 60;
@@ -29,12 +30,15 @@ const THREAD_DELAY: Duration = Duration::from_millis(100);
 enum ThreadInput {
     Game(PreparedShard),
     History(String),
+    Streams,
 }
 
 enum ThreadOutput {
     /// `None` if the final checkpoint was not stored.
     Game(Option<Inventory>),
     History(HistorySummary),
+    /// `None` after a violation.
+    Streams(Option<StreamSummary>),
 }
 
 /// What the threads of one run share.
@@ -84,11 +88,16 @@ impl Bench<'_> {
             run_task(async || Client::new(context).call_with_json("DescribeTable", &request).await)
                 .with_context(|| format!("cannot find table={table}; the create phase needs --history too"))?;
         }
+        for table in arguments.get_table_names().iter().filter(|_| arguments.stream.is_some()) {
+            let stream_arn = run_task(async || Client::new(context).find_stream_arn(table).await)?;
+            ensure!(stream_arn.is_some(), "table={table} has no stream; the create phase needs --stream too");
+        }
         let write_deadline = compute_write_deadline(arguments, &earliest_schedule);
         let shards =
             manifest.map_or(Ok(Vec::new()), |manifest| self.prepare_shards(manifest, run_id, write_deadline))?;
         let game_inputs = shards.into_iter().map(ThreadInput::Game);
         let inputs = game_inputs.chain(arguments.get_history_table().map(ThreadInput::History));
+        let inputs = inputs.chain(arguments.stream.map(|_| ThreadInput::Streams));
         let schedule = build_schedule(arguments)?;
         let measurements = Measurements::new(&schedule, arguments.round_trip_ms);
         let run = Run { context: context.clone(), schedule, measurements, has_game_ended: Arc::default() };
@@ -116,6 +125,7 @@ impl Bench<'_> {
         for output in outputs {
             match output {
                 ThreadOutput::History(history) => self.summary.history = Some(history),
+                ThreadOutput::Streams(stream) => self.summary.stream = stream,
                 ThreadOutput::Game(inventory) => self.inventories.extend(inventory),
             }
         }
@@ -142,6 +152,10 @@ impl Run {
         match input {
             ThreadInput::Game(shard) => self.run_game(shard).await.map(ThreadOutput::Game),
             ThreadInput::History(table) => self.run_history(table).await.map(ThreadOutput::History),
+            ThreadInput::Streams => {
+                let result = consume_streams(&Client::new(&self.context), &self.schedule).await;
+                Ok(ThreadOutput::Streams(self.context.report_error(result.context("cannot consume the streams"))))
+            }
         }
     }
 
@@ -161,7 +175,7 @@ impl Run {
         result?;
         if arguments.workload == Workload::Load && arguments.duration.is_none() {
             // Repeats the writes that failed while the last batches were in flight.
-            self.context.report_error(traffic.fill_slots(concurrency, |_| ()).await);
+            self.context.report_error(traffic.fill_slots(concurrency, None).await);
         }
         Ok(self.context.report_error(traffic.finish_traffic(writer).await))
     }

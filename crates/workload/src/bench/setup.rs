@@ -20,6 +20,8 @@ const DEFAULT_PLAYER_COUNT: u32 = 2000;
 const MIN_SLOTS_PER_SHARD: usize = 64;
 /// Batches in flight in one process, unless it only fills or `--concurrency` is lower.
 const FILL_CONCURRENCY: u32 = 16;
+/// Batches of accounts that each thread may keep in flight, however low that concurrency is.
+const MIN_ACCOUNT_CONCURRENCY: u32 = 4;
 
 fn get_requested_player_count(arguments: &BenchArguments) -> Option<u32> {
     let count_players =
@@ -28,8 +30,7 @@ fn get_requested_player_count(arguments: &BenchArguments) -> Option<u32> {
 }
 
 fn get_fill_concurrency(arguments: &BenchArguments) -> u32 {
-    let own_concurrency = arguments.concurrency.filter(|_| !arguments.phases.contains(&Phase::Run));
-    own_concurrency.unwrap_or(FILL_CONCURRENCY.min(arguments.get_concurrency()))
+    arguments.get_unmeasured_concurrency().unwrap_or(FILL_CONCURRENCY.min(arguments.get_concurrency()))
 }
 
 /// Checks that the stored population suits the flags.
@@ -81,6 +82,9 @@ impl Bench<'_> {
             check_population(arguments, &population)?;
             for table in &population.tables {
                 client.create_table(table).await?;
+                if let Some(view) = arguments.stream {
+                    client.enable_stream(table, view).await?;
+                }
             }
             if let Some(write_rate) = arguments.warm_write_rate {
                 let table_rate = write_rate.div_ceil(population.tables.len() as u64);
@@ -112,28 +116,30 @@ impl Bench<'_> {
         let item_count = AtomicU64::new(0);
         let fill_shard = async |shard: Shard| {
             let client = Client::new(context);
-            create_accounts(&client, population, shard).await?;
+            let concurrency = get_fill_concurrency(arguments).div_ceil(arguments.get_thread_count());
+            let previous_checkpoint = read_checkpoint(&client, table, shard.index).await?;
+            let has_earlier_writer =
+                previous_checkpoint.is_some() || manifest.shard_counts.iter().any(|&count| count != shard.count);
+            let previous_checkpoint = previous_checkpoint.unwrap_or_default();
+            let progress = Some(&previous_checkpoint.fill_progress).filter(|progress| {
+                is_unfinished && previous_checkpoint.shard_count == shard.count && progress.has_started()
+            });
+            if progress.is_none() {
+                create_accounts(&client, population, shard, concurrency.max(MIN_ACCOUNT_CONCURRENCY)).await?;
+            }
             if arguments.workload == Workload::Load {
                 return Ok(None);
             }
             let mut inventory = Inventory::new(population, shard);
-            let previous_checkpoint = read_checkpoint(&client, table, shard.index).await?.unwrap_or_default();
             let mut writer = CheckpointWriter::for_fill(&previous_checkpoint);
-            if is_unfinished && previous_checkpoint.shard_count == shard.count {
-                writer.set_fill_progress(previous_checkpoint.fill_progress);
-                item_count.fetch_add(
-                    previous_checkpoint.fill_progress.restore_slots(&mut inventory) as u64,
-                    Ordering::Relaxed,
-                );
+            if let Some(progress) = progress {
+                writer.set_fill_progress(progress.clone());
+                progress.restore_slots(&mut inventory);
             }
             writer.clear_digest(&client, &inventory, false).await?;
             let traffic = GameTraffic::for_fill(context, inventory);
-            let concurrency = get_fill_concurrency(arguments).div_ceil(arguments.get_thread_count());
-            traffic
-                .fill_slots_resumably(&mut writer, concurrency, |count| {
-                    _ = item_count.fetch_add(count, Ordering::Relaxed)
-                })
-                .await?;
+            let report_items = |count| _ = item_count.fetch_add(count, Ordering::Relaxed);
+            traffic.fill_slots_resumably(&mut writer, concurrency, has_earlier_writer, report_items).await?;
             traffic.finish_traffic(writer).await.map(Some)
         };
         let start = Instant::now();
@@ -148,6 +154,7 @@ impl Bench<'_> {
             }
         };
         self.inventories = run_on_threads(shards, fill_shard, poll_progress)?.into_iter().flatten().collect();
+        self.summary.filled_item_count = item_count.into_inner();
         run_task(async || record_fill(&Client::new(context), table, true).await)?;
         if let Some(start_at) = arguments.start_at.filter(|_| arguments.phases.contains(&Phase::Run)) {
             let now = get_unix_time().as_secs();

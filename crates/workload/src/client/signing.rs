@@ -42,7 +42,8 @@ impl RequestSigner {
     /// Signs the same four headers as boto3.
     pub fn append_signed_headers(&mut self, request: &mut Vec<u8>, host: &str, operation: &str, body: &str) {
         self.target.clear();
-        self.target.extend(["DynamoDB_20120810.", operation]);
+        let is_of_streams = matches!(operation, "DescribeStream" | "GetShardIterator" | "GetRecords");
+        self.target.extend([if is_of_streams { "DynamoDBStreams_20120810." } else { "DynamoDB_20120810." }, operation]);
         let headers = [("content-type", CONTENT_TYPE), ("host", host), ("x-amz-target", self.target.as_str())];
         let signature = self.signer.sign_request("POST", "/", &headers, body.as_bytes(), SystemTime::now());
         let signature_headers = [("x-amz-date", signature.timestamp), ("authorization", signature.authorization)];

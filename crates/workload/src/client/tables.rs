@@ -1,4 +1,4 @@
-//! Creates the tables of a benchmark, with the index that `--index` selects.
+//! Creates the tables of a benchmark, with the index and the stream that `--index` and `--stream` select.
 
 use std::time::{Duration, Instant};
 
@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, ensure};
 use serde_json::{Value, json};
 
 use super::{CallError, Client};
-use crate::arguments::IndexKind;
+use crate::arguments::{IndexKind, StreamView};
 
 const TABLE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -72,6 +72,27 @@ impl Client {
             Some(index) => self.add_index(table, index).await,
             None => Ok(()),
         }
+    }
+
+    /// Returns the ARN of the stream of `table`, if one is enabled.
+    pub async fn find_stream_arn(&self, table: &str) -> Result<Option<String>> {
+        let description = self.describe_table(table).await?;
+        let is_enabled = description["StreamSpecification"]["StreamEnabled"] == true;
+        Ok(description["LatestStreamArn"].as_str().filter(|_| is_enabled).map(str::to_owned))
+    }
+
+    /// Gives `table` a stream unless it has one, and waits until every write has its records.
+    pub async fn enable_stream(&self, table: &str, view: StreamView) -> Result<()> {
+        let view_type = if view == StreamView::KeysOnly { "KEYS_ONLY" } else { "NEW_AND_OLD_IMAGES" };
+        let specification = json!({"StreamEnabled": true, "StreamViewType": view_type});
+        let request = json!({"TableName": table, "StreamSpecification": specification});
+        // It fails if the table already has a stream.
+        if let Err(error) = self.call_with_json("UpdateTable", &request).await
+            && self.describe_table(table).await?["StreamSpecification"] != specification
+        {
+            return Err(error.context(format!("cannot give table={table} a stream with view_type={view_type}")));
+        }
+        self.wait_until_active(table, "/TableStatus").await
     }
 
     /// Sets the WarmThroughput of `table`, and waits until the table is spread.

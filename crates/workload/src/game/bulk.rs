@@ -17,14 +17,14 @@ use super::population::{Population, Shard};
 use super::query::InventoryQuery;
 use super::record::{Record, SlotState, append_new_account, decode_slot};
 use super::request::{append_batch, append_batch_put};
-use super::writes::is_batch_complete;
+use super::writes::{is_batch_complete, list_unprocessed_keys};
 use crate::client::{Client, Exchange};
 
 const KEYS_PER_READ: usize = 100;
 const ITEMS_PER_WRITE: usize = 25;
 const CONCURRENT_BATCH_COUNT: usize = 4;
 const CONCURRENT_SLOT_QUERY_COUNT: usize = 32;
-pub(super) const CONCURRENT_INVENTORY_QUERY_COUNT: usize = 16;
+const CONCURRENT_INVENTORY_QUERY_COUNT: usize = 16;
 const UNPROCESSED_BACKOFF: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
@@ -34,6 +34,14 @@ struct BatchGetResponse<'a> {
     responses: BTreeMap<String, Vec<Record<'a>>>,
     #[serde(default)]
     unprocessed_keys: BTreeMap<String, IgnoredAny>,
+}
+
+/// Returns the number of Queries of whole inventories that a thread keeps in flight.
+pub(super) fn get_query_concurrency(client: &Client) -> usize {
+    let arguments = &client.context.arguments;
+    let thread_concurrency =
+        arguments.get_unmeasured_concurrency().map(|count| count.div_ceil(arguments.get_thread_count()));
+    thread_concurrency.map_or(CONCURRENT_INVENTORY_QUERY_COUNT, |count| count as usize)
 }
 
 /// Reads up to 100 `keys` and calls `check_record` once for each, with its index. An error of `check_record` is a
@@ -153,7 +161,7 @@ async fn read_exclusive_players(
     let shared_count = population.count_shared_players();
     let indexes = inventory.borrow().shard.list_members(population.player_count - shared_count);
     let players = stream::iter(indexes.map(|index| shared_count + index));
-    players.map(read_player).buffer_unordered(CONCURRENT_INVENTORY_QUERY_COUNT).try_collect().await
+    players.map(read_player).buffer_unordered(get_query_concurrency(client)).try_collect().await
 }
 
 /// Reads those of the first `slot_count` slots that have no item under their key without a suffix.
@@ -174,18 +182,27 @@ async fn find_new_keys(
     stream::iter(empty_slots).map(query_slot).buffer_unordered(CONCURRENT_SLOT_QUERY_COUNT).try_collect().await
 }
 
-/// Writes the accounts of `shard` with their initial balances.
-pub(crate) async fn create_accounts(client: &Client, population: &Population, shard: Shard) -> Result<()> {
+/// Writes the accounts of `shard` with their initial balances, with `concurrency` batches in flight.
+pub(crate) async fn create_accounts(
+    client: &Client,
+    population: &Population,
+    shard: Shard,
+    concurrency: u32,
+) -> Result<()> {
     let write_batch = async |holders: &[Holder]| {
         let mut exchange = Exchange::default();
-        let elements = holders.iter().map(|&holder| (holder, holder));
-        append_batch_put(exchange.start_body(), population, elements, append_new_account);
+        let mut holders = holders.to_vec();
         let deadline = Instant::now() + client.context.arguments.setup_timeout;
         loop {
+            let elements = holders.iter().map(|&holder| (holder, holder));
+            append_batch_put(exchange.start_body(), population, elements, append_new_account);
             client.call_until_timeout("BatchWriteItem", &mut exchange).await?;
             if is_batch_complete(&exchange) {
                 return Ok(());
             }
+            // A gateway of a large cluster may never admit a whole batch within its wait.
+            let unprocessed_keys = list_unprocessed_keys(&exchange)?;
+            holders.retain(|&holder| unprocessed_keys.contains(&Key::for_account(holder)));
             ensure!(Instant::now() < deadline, "BatchWriteItem still leaves items unprocessed after --setup-timeout");
             tokio::time::sleep(UNPROCESSED_BACKOFF).await;
         }
@@ -195,5 +212,5 @@ pub(crate) async fn create_accounts(client: &Client, population: &Population, sh
     let indexes = order_batches(population, holders.len(), ITEMS_PER_WRITE, shard.index, get_key);
     let holders: Vec<Holder> = indexes.into_iter().map(|index| holders[index]).collect();
     let batches = stream::iter(holders.chunks(ITEMS_PER_WRITE));
-    batches.map(write_batch).buffer_unordered(CONCURRENT_BATCH_COUNT).try_collect().await
+    batches.map(write_batch).buffer_unordered(concurrency as usize).try_collect().await
 }

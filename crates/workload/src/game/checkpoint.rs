@@ -55,6 +55,8 @@ pub(crate) struct Checkpoint {
     pub first_violation: Option<String>,
     /// It is zero unless a fill has written this checkpoint.
     pub fill_progress: FillProgress,
+    /// See [`Inventory::is_partial`].
+    pub is_partial: bool,
     /// Keeps a delayed try from replacing a later checkpoint.
     sequence_number: u64,
     /// Stored in a binary attribute.
@@ -144,7 +146,7 @@ impl CheckpointWriter {
         let checkpoint = Checkpoint {
             shard_count: shard.count,
             first_violation: self.first_violation.clone(),
-            fill_progress: self.fill_progress,
+            fill_progress: self.fill_progress.clone(),
             sequence_number: self.sequence_number,
             ..Checkpoint::default()
         };
@@ -191,7 +193,8 @@ impl CheckpointWriter {
             viral_slot_count: inventory.get_viral_slot_count(),
             update_counts: self.earlier_update_counts.add_counts(counts),
             first_violation: self.first_violation.clone(),
-            fill_progress: self.fill_progress,
+            fill_progress: self.fill_progress.clone(),
+            is_partial: inventory.is_partial,
             sequence_number: self.sequence_number,
             open_writes,
         }

@@ -67,6 +67,8 @@ pub(crate) struct Inventory {
     pub shard: Shard,
     pub viral_keys: ViralKeys,
     pub player_slot_count: usize,
+    /// Whether `--fill-deadline` has left slots unwritten.
+    pub is_partial: bool,
     slots: Vec<Slot>,
 }
 
@@ -75,7 +77,14 @@ impl Inventory {
     pub fn new(population: &Arc<Population>, shard: Shard) -> Self {
         let player_slot_count = population.count_shard_slots(shard, population.player_count);
         let slots = vec![Slot { last_empty_version: Some(0), ..Slot::default() }; player_slot_count];
-        Self { population: population.clone(), shard, viral_keys: ViralKeys::default(), player_slot_count, slots }
+        Self {
+            population: population.clone(),
+            shard,
+            viral_keys: ViralKeys::default(),
+            player_slot_count,
+            is_partial: false,
+            slots,
+        }
     }
 
     pub fn get_slot_count(&self) -> usize {
@@ -116,6 +125,10 @@ impl Inventory {
 
     pub fn list_states(&self) -> impl Iterator<Item = SlotState> {
         self.slots.iter().map(|slot| slot.state)
+    }
+
+    pub fn count_items(&self) -> usize {
+        self.list_states().filter(|state| !state.is_empty()).count()
     }
 
     /// Returns whether the slot is in `state` and has no pending write.

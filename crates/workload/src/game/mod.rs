@@ -6,6 +6,7 @@
 mod batch_order;
 mod bulk;
 pub(crate) mod checkpoint;
+mod fill;
 mod fill_progress;
 mod inventory;
 mod key;

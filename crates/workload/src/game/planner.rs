@@ -27,9 +27,11 @@ const MAX_EMPTY_SLOT_COUNT: usize = 16;
 /// The same for `new-keys`, where each put in flight needs an empty slot.
 const MAX_EMPTY_SLOT_COUNT_WITH_NEW_KEYS: usize = 48;
 const MAX_SAMPLE_COUNT: usize = 200;
-/// The most batches of a fill that repeat failed writes at once. Without a limit, all its requests would soon wait for the
-/// slowest group.
+/// The most batches of a fill that repeat failed writes at once, unless a quarter of its concurrency is more. Without a
+/// limit, all its requests would soon wait for the slowest group.
 const MAX_REPEATED_BATCH_COUNT: usize = 4;
+/// A fill with a deadline writes this many parts of its slots in order of popularity.
+const POPULARITY_TIER_COUNT: usize = 32;
 const MAX_PRICE: i64 = 100;
 /// Withdrawals are a ninth as frequent as deposits and six times as large, so the market's balance grows slowly.
 const MAX_WITHDRAWAL: i64 = 600;
@@ -119,6 +121,11 @@ pub(crate) struct Planner {
     unfilled_slots: std::vec::IntoIter<usize>,
     /// The first slot of each pending batch of a fill that repeats failed writes.
     repeated_slots: FxHashSet<usize>,
+    max_repeated_batch_count: usize,
+    /// New slots get at least every second batch of a fill, since quick failures never reach the limit of pending ones.
+    is_last_batch_repeated: bool,
+    /// For a fill, the number of slots that have their item.
+    filled_slot_count: usize,
     batch_size: usize,
     mode: WriteMode,
 }
@@ -134,9 +141,14 @@ impl Planner {
                 (VecDeque::new(), slots)
             }
             WriteMode::Load => (VecDeque::new(), all_slots.collect()),
-            _ => (all_slots.filter(|&index| inventory.get_state(index).is_empty()).collect(), Vec::new()),
+            _ => {
+                // Refilling the slots that a fill has left would send every new item to cold players and slow groups.
+                let should_refill = |state: SlotState| state.is_empty() && (state.version > 0 || !inventory.is_partial);
+                (all_slots.filter(|&index| should_refill(inventory.get_state(index))).collect(), Vec::new())
+            }
         };
         Self {
+            filled_slot_count: inventory.player_slot_count - unfilled_slots.len(),
             inventory,
             popularity,
             rng: Rng::new(),
@@ -144,9 +156,28 @@ impl Planner {
             empty_slots,
             unfilled_slots: unfilled_slots.into_iter(),
             repeated_slots: FxHashSet::default(),
+            max_repeated_batch_count: MAX_REPEATED_BATCH_COUNT,
+            is_last_batch_repeated: false,
             batch_size: batch_size.into(),
             mode,
         }
+    }
+
+    pub fn set_fill_concurrency(&mut self, concurrency: u32) {
+        self.max_repeated_batch_count = MAX_REPEATED_BATCH_COUNT.max(concurrency as usize / 4);
+    }
+
+    /// Orders the remaining batches of a fill, so that one that ends early leaves the least popular players empty.
+    pub fn sort_fill_by_popularity(&mut self) {
+        let slots = self.unfilled_slots.as_slice();
+        let mut batches: Vec<&[usize]> = slots.chunks(self.batch_size).collect();
+        let compute_tier = |batch: &&[usize]| batch[0] * POPULARITY_TIER_COUNT / self.inventory.player_slot_count;
+        batches[..slots.len() / self.batch_size].sort_by_key(compute_tier);
+        self.unfilled_slots = batches.concat().into_iter();
+    }
+
+    pub fn get_filled_slot_count(&self) -> usize {
+        self.filled_slot_count
     }
 
     /// Returns the number of slots for which the bulk fill has no write applied or pending.
@@ -188,6 +219,7 @@ impl Planner {
     /// Ends a planned write.
     pub fn end_write(&mut self, write: &SlotWrite, is_applied: bool) -> Result<()> {
         self.repeated_slots.remove(&write.slot_index);
+        self.filled_slot_count += usize::from(is_applied);
         let state = if is_applied { write.new_state } else { write.old_state };
         if state.is_empty() && write.slot_index < self.inventory.player_slot_count {
             self.empty_slots.push_back(write.slot_index);
@@ -321,9 +353,10 @@ impl Planner {
         plan.class = if self.batch_size == 1 { RequestClass::PutItem } else { RequestClass::BatchWrite };
         plan.is_fill = true;
         let should_repeat = self.mode != WriteMode::Fill
-            || self.repeated_slots.len() < MAX_REPEATED_BATCH_COUNT
+            || (self.repeated_slots.len() < self.max_repeated_batch_count && !self.is_last_batch_repeated)
             || self.unfilled_slots.len() == 0;
         let repeated_count = if should_repeat { self.empty_slots.len().min(self.batch_size) } else { 0 };
+        self.is_last_batch_repeated = repeated_count > 0;
         self.repeated_slots.extend(self.empty_slots.front().filter(|_| should_repeat));
         // A fill adds no new slots to a short batch, which would make all later batches span two leaders.
         let slot_count =
@@ -422,6 +455,16 @@ mod tests {
 
     #[test]
     fn test_fill_continues_beside_players_whose_writes_all_fail() {
+        assert_fill_continues(8);
+    }
+
+    /// A client that waits after a failure has no pending batch, so few are pending if failures are quick.
+    #[test]
+    fn test_fill_continues_if_each_failure_precedes_the_next_batch() {
+        assert_fill_continues(1);
+    }
+
+    fn assert_fill_continues(pending_count: usize) {
         let population = Population {
             tables: vec!["table".into()],
             player_count: 100,
@@ -434,7 +477,7 @@ mod tests {
         let get_player = |write: &SlotWrite| write.key.holder.get_player().unwrap();
         let mut pending_plans = VecDeque::new();
         for _ in 0..1_000 {
-            while pending_plans.len() < 8 {
+            while pending_plans.len() < pending_count {
                 pending_plans.push_back(planner.plan_write(Action::Fill).unwrap());
             }
             let plan = pending_plans.pop_front().unwrap();

@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
+use rustc_hash::FxHashSet;
 use tokio::sync::Semaphore;
 
 use super::checkpoint::{CheckpointWriter, UpdateCounts, store_checkpoint};
-use super::fill_progress::FillCursor;
 use super::inventory::Inventory;
 use super::mix::{Action, Mix};
 use super::planner::{Planner, WriteMode, WritePlan};
@@ -19,17 +19,14 @@ use super::write_ahead::WriteAheadQueue;
 use super::zipf::Popularity;
 use crate::arguments::Workload;
 use crate::client::{Client, Exchange};
-use crate::context::{Context, lock_mutex};
+use crate::context::Context;
 use crate::driver::Traffic;
-use crate::report::{Completion, RequestResult};
+use crate::report::Completion;
 
 /// The item writes per second that a closed loop assumes until it has measured its first second.
 const INITIAL_WRITE_RATE: f64 = 50_000.0;
 const MAX_CONCURRENT_RESOLUTIONS: usize = 32;
-const FAILED_BATCH_BACKOFF: Duration = Duration::from_millis(100);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// For a whole process. Ten such writes a second would count as clients' traffic, to which a node's batch writes yield.
-const FILL_PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const WRITE_AHEAD_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct GameTraffic {
@@ -45,6 +42,8 @@ pub(crate) struct GameTraffic {
     pub(super) unknown_update_count: Cell<u64>,
     pub(super) last_write_time: Cell<Instant>,
     pub(super) in_doubt_count: Cell<usize>,
+    /// The slots for which a write of the fill has had an unknown outcome.
+    pub(super) uncertain_fill_slots: RefCell<FxHashSet<usize>>,
     /// The time after which no write with an unknown outcome can apply.
     pub(super) last_in_doubt_deadline: Cell<Instant>,
     pub(super) resolver_permits: Semaphore,
@@ -83,52 +82,11 @@ impl GameTraffic {
             unknown_update_count: Cell::new(0),
             last_write_time: Cell::new(Instant::now()),
             in_doubt_count: Cell::new(0),
+            uncertain_fill_slots: RefCell::default(),
             last_in_doubt_deadline: Cell::new(Instant::now()),
             resolver_permits: Semaphore::new(MAX_CONCURRENT_RESOLUTIONS),
             resolution_deadline: Cell::new(None),
         })
-    }
-
-    /// Writes every empty slot, with `concurrency` requests in flight, and reports the size of each acknowledged batch.
-    pub async fn fill_slots(self: &Rc<Self>, concurrency: u32, report_items: impl Fn(u64)) -> Result<()> {
-        let run_client = async |_| {
-            let mut exchange = Exchange::default();
-            while self.planner.borrow().count_unfilled_slots() + self.in_doubt_count.get() > 0 {
-                self.check_fill_progress()?;
-                match self.execute_request(&mut exchange, 0.0).await {
-                    Some(completion) if completion.result == RequestResult::Succeeded => {
-                        report_items(completion.item_write_count as u64);
-                    }
-                    Some(_) => tokio::time::sleep(FAILED_BATCH_BACKOFF).await,
-                    None => tokio::time::sleep(POLL_INTERVAL).await,
-                }
-            }
-            Ok(())
-        };
-        futures_util::future::try_join_all((0..concurrency).map(run_client)).await.map(drop)
-    }
-
-    /// Like [`Self::fill_slots`], and stores the progress, from which a later fill can continue.
-    pub async fn fill_slots_resumably(
-        self: &Rc<Self>,
-        writer: &mut CheckpointWriter,
-        concurrency: u32,
-        report_items: impl Fn(u64),
-    ) -> Result<()> {
-        let mut cursor = FillCursor::new(&self.planner.borrow().inventory, self.client.context.arguments.batch_size);
-        let shard = self.planner.borrow().inventory.shard;
-        let clients = Box::pin(self.fill_slots(concurrency, report_items));
-        let store_progress = Box::pin(async {
-            loop {
-                tokio::time::sleep(FILL_PROGRESS_INTERVAL * self.client.context.arguments.get_thread_count()).await;
-                writer.set_fill_progress(cursor.measure_progress(&self.planner.borrow().inventory));
-                // Without this checkpoint, a later fill only repeats more writes.
-                let _ = writer.store_fill_progress(&self.client, &self.population.tables[0], shard).await;
-            }
-        });
-        let result = futures_util::future::select(clients, store_progress).await.factor_first().0;
-        writer.set_fill_progress(cursor.measure_progress(&self.planner.borrow().inventory));
-        result
     }
 
     /// Counts a stall from `start`, and starts no try after `send_deadline`.
@@ -192,17 +150,6 @@ impl GameTraffic {
             Some(queue) => queue.borrow_mut().take_plan(action == Action::ViralWrite, &mut planner.inventory),
             None => planner.plan_write(action),
         }
-    }
-
-    /// A bulk fill has no time limit, so it ends when it makes no progress.
-    fn check_fill_progress(&self) -> Result<()> {
-        let context = &self.client.context;
-        ensure!(
-            self.last_write_time.get().elapsed() < context.arguments.setup_timeout,
-            "no write of the fill was acknowledged within --setup-timeout; errors={:?}",
-            lock_mutex(&context.error_counts).by_type
-        );
-        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::bulk::{CONCURRENT_INVENTORY_QUERY_COUNT, read_all_records, read_player_items};
+use super::bulk::{get_query_concurrency, read_all_records, read_player_items};
 use super::checkpoint::{UpdateCounts, read_checkpoint};
 use super::inventory::Inventory;
 use super::key::{Holder, Key};
@@ -49,7 +49,7 @@ pub(crate) async fn verify_share(
             checkpoint = Default::default();
         }
         let stored = checkpoint.verify_slots(client, Inventory::new(population, shard)).await?;
-        totals.item_count += stored.list_states().filter(|state| !state.is_empty()).count() as u64;
+        totals.item_count += stored.count_items() as u64;
         totals.unproven_shard_count += u64::from(checkpoint.digest.is_none());
         totals.interrupted_shard_count += u64::from(checkpoint.has_open_writes());
         let load_cache = || {
@@ -72,7 +72,7 @@ pub(crate) async fn verify_share(
 async fn check_one_key_per_slot(client: &Client, population: &Population, verifier: Shard) -> Result<()> {
     let check_player = async |player: u32| read_player_items(client, population, player).await.map(drop);
     let players = stream::iter(verifier.list_members(population.count_shared_players()));
-    players.map(check_player).buffer_unordered(CONCURRENT_INVENTORY_QUERY_COUNT).try_collect().await
+    players.map(check_player).buffer_unordered(get_query_concurrency(client)).try_collect().await
 }
 
 async fn sum_accounts(client: &Client, population: &Population, verifier: Shard) -> Result<Verification> {

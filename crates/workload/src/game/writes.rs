@@ -45,7 +45,7 @@ enum WriteRequest<'a> {
 }
 
 /// Returns the keys that a BatchWriteItem has not written. It has written all others.
-fn list_unprocessed_keys(exchange: &Exchange) -> Result<Vec<Key>> {
+pub(super) fn list_unprocessed_keys(exchange: &Exchange) -> Result<Vec<Key>> {
     let response: BatchWriteResponse = exchange.parse_response()?;
     response.unprocessed_items.values().flatten().map(|WriteRequest::PutRequest { item }| item.parse_key()).collect()
 }
@@ -128,6 +128,7 @@ impl GameTraffic {
         }
         // A fill's reads would count as clients' traffic, to which the nodes' batch writes yield.
         if self.planner.borrow().is_idempotent() {
+            self.uncertain_fill_slots.borrow_mut().extend(plan.slots.iter().map(|write| write.slot_index));
             return self.end_writes(plan, |_| false);
         }
         self.in_doubt_count.update(|count| count + 1);

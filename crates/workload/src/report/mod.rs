@@ -3,6 +3,7 @@
 mod latencies;
 mod recorder;
 mod step;
+mod stream;
 mod summary;
 mod timeline;
 mod verification;
@@ -10,6 +11,7 @@ mod verification;
 pub use latencies::{Latencies, RequestClass};
 pub(crate) use recorder::{Completion, Measurements, Recorder, RequestResult};
 pub use step::StepSummary;
+pub use stream::StreamSummary;
 pub(crate) use summary::merge_summary_files;
 pub use summary::{ErrorCounts, Headline, HistorySummary, Summary};
 pub use timeline::TimelineEntry;

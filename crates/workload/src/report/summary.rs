@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context as _, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{StepSummary, TimelineEntry, Verification, Violations};
+use super::{StepSummary, StreamSummary, TimelineEntry, Verification, Violations};
 use crate::arguments::Workload;
 
 /// Failed tries of measured calls. False conditions are answers, and are not counted here.
@@ -95,12 +95,17 @@ pub struct Summary {
     pub process_indexes: BTreeSet<u32>,
     /// The number of players.
     pub player_count: u32,
+    /// The items in this process's slots after its fill phase. Only `--fill-deadline` leaves slots without one.
+    #[serde(default)]
+    pub filled_item_count: u64,
     /// The round trip that widened the latency limits.
     pub round_trip_ms: f64,
     /// Failed tries.
     pub errors: ErrorCounts,
     /// Present if history clients ran.
     pub history: Option<HistorySummary>,
+    /// Present if the run phase consumed streams.
+    pub stream: Option<StreamSummary>,
     /// Present if the verify phase ran.
     pub verification: Option<Verification>,
     /// The violations that the processes found by themselves.
@@ -160,6 +165,7 @@ impl Summary {
         self.steps.iter_mut().zip(&other.steps).for_each(|(step, other_step)| step.merge_from(other_step));
         self.workload = other.workload;
         self.player_count = other.player_count;
+        self.filled_item_count += other.filled_item_count;
         self.round_trip_ms = self.round_trip_ms.max(other.round_trip_ms);
         self.errors.merge_from(&other.errors);
         self.violations.merge_from(&other.violations);
@@ -168,6 +174,9 @@ impl Summary {
             history.operation_count += other_history.operation_count;
             history.acknowledged_count += other_history.acknowledged_count;
             history.unknown_count += other_history.unknown_count;
+        }
+        if let Some(other_stream) = &other.stream {
+            self.stream.get_or_insert_default().merge_from(other_stream);
         }
         match (&mut self.verification, &other.verification) {
             (Some(verification), Some(other_verification)) => verification.merge_from(other_verification)?,
@@ -212,6 +221,7 @@ impl fmt::Display for Summary {
                 "Checked a history of {operation_count} operations, {unknown_count} with an unknown outcome"
             )?;
         }
+        self.stream.iter().try_for_each(|stream| write!(formatter, "{stream}"))?;
         self.verification.iter().try_for_each(|verification| write!(formatter, "{verification}"))?;
         self.list_violations().iter().try_for_each(|message| writeln!(formatter, "VIOLATION: {message}"))?;
         match self.headline.violation_count {

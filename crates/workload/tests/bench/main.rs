@@ -1,5 +1,6 @@
 //! `coppice bench` against a mock endpoint: it accepts a correct server and reports each injected fault.
 
+mod fills;
 mod lost_generators;
 mod mock;
 

@@ -33,6 +33,12 @@ pub enum Fault {
     Unreliable,
     /// Delays each measured request.
     Slow,
+    /// Leaves the items of every third player unprocessed, as a group that is behind does.
+    RefuseSomePlayers,
+    /// Reports an unknown outcome for each batch with such an item, and applies it only for even players.
+    TimeOutSomePlayers,
+    /// Writes one item of each batch, and leaves the others unprocessed.
+    ProcessOneItem,
 }
 
 #[derive(Default)]
@@ -40,6 +46,8 @@ pub struct Store {
     pub fault: Fault,
     pub items: BTreeMap<ItemKey, Item>,
     pub previous_items: HashMap<ItemKey, Item>,
+    /// The items that batches have written, also repeatedly.
+    pub batch_item_count: usize,
     /// The response to each write by invocation id, which makes retries idempotent.
     write_responses: HashMap<String, (u16, Value)>,
     /// The `amz-sdk-request` header and the body of each try, by invocation id. Recorded while unreliable.
@@ -130,6 +138,15 @@ fn build_item_key(table: &str, attributes: &Value) -> ItemKey {
 
 pub fn get_action_key(action: &Value) -> ItemKey {
     build_item_key(action["TableName"].as_str().unwrap(), action.get("Key").unwrap_or(&action["Item"]))
+}
+
+/// Returns the player of `key` if it is the key of a slot.
+pub fn find_slot_player(key: &ItemKey) -> Option<u32> {
+    key.1.strip_prefix("player#").filter(|_| key.2.starts_with("slot#"))?.parse().ok()
+}
+
+pub fn is_slow_player(player: u32) -> bool {
+    player % 3 == 2
 }
 
 fn convert_item(item: &Item) -> Value {
@@ -244,13 +261,7 @@ impl Store {
 
     fn execute_write(&mut self, operation: &str, request: &Value) -> (u16, Value) {
         match operation {
-            "BatchWriteItem" => {
-                for (table, writes) in list_members(&request["RequestItems"]) {
-                    for item in list_elements(writes).map(|write| &write["PutRequest"]["Item"]) {
-                        self.items.insert(build_item_key(table, item), Item::from_json(&item.to_string()).unwrap());
-                    }
-                }
-            }
+            "BatchWriteItem" => return self.execute_batch(request),
             "TransactWriteItems" => return self.execute_transaction(request),
             "UpdateItem" if get_action_key(request).2 != "generator" && self.should_inject(Fault::LoseWrite) => {}
             _ => {
@@ -260,6 +271,35 @@ impl Store {
             }
         }
         (200, json!({}))
+    }
+
+    fn execute_batch(&mut self, request: &Value) -> (u16, Value) {
+        let mut unprocessed_writes = BTreeMap::<&str, Vec<&Value>>::new();
+        let mut has_timed_out = false;
+        for (table, writes) in list_members(&request["RequestItems"]) {
+            for (index, write) in list_elements(writes).enumerate() {
+                let item = &write["PutRequest"]["Item"];
+                let key = build_item_key(table, item);
+                let slow_player = find_slot_player(&key).filter(|&player| is_slow_player(player));
+                has_timed_out |= self.fault == Fault::TimeOutSomePlayers && slow_player.is_some();
+                let is_skipped = match self.fault {
+                    Fault::RefuseSomePlayers => slow_player.is_some(),
+                    Fault::TimeOutSomePlayers => slow_player.is_some_and(|player| player % 2 == 1),
+                    Fault::ProcessOneItem => index > 0,
+                    _ => false,
+                };
+                if is_skipped {
+                    unprocessed_writes.entry(table).or_default().push(write);
+                } else {
+                    self.batch_item_count += 1;
+                    self.items.insert(key, Item::from_json(&item.to_string()).unwrap());
+                }
+            }
+        }
+        if has_timed_out {
+            return build_error(500, "InternalServerError");
+        }
+        (200, json!({"UnprocessedItems": unprocessed_writes}))
     }
 
     fn execute_transaction(&mut self, request: &Value) -> (u16, Value) {

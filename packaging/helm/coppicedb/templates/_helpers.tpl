@@ -7,3 +7,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- define "coppicedb.peerDomain" -}}
 {{ .Release.Name }}-peers.{{ .Release.Namespace }}.svc
 {{- end }}
+
+{{/* A zone as a part of a DNS label. The value of a Kubernetes label may also have capitals, dots and underscores. */}}
+{{- define "coppicedb.zoneName" -}}
+{{ regexReplaceAll "[^a-z0-9]" (lower .) "-" }}
+{{- end }}

@@ -1,4 +1,4 @@
-{{- $zones := .Values.zones | default (list "default") }}
+{{- $zones := .Values.zones | default (list "default") | toStrings }}
 {{- $nodeCount := .Values.nodesPerZone | default (ternary 3 1 (empty .Values.zones)) | int }}
 {{- if eq (len $zones) 2 }}
 {{- fail "with two zones, the loss of one stops the cluster; give three zones, or none" }}
@@ -10,7 +10,7 @@
 {{- $seeds := list }}
 {{- range $index := until $nodeCount }}
 {{- range $zone := $zones }}
-{{- $seeds = append $seeds (printf "%s-%s-%d.%s:%v" $.Release.Name $zone $index $domain $.Values.peerPort) }}
+{{- $seeds = append $seeds (printf "%s-%s-%d.%s:%v" $.Release.Name (include "coppicedb.zoneName" $zone) $index $domain $.Values.peerPort) }}
 {{- end }}
 {{- end }}
 {{- $service := printf "%s.%s" .Release.Name .Release.Namespace }}
@@ -20,7 +20,7 @@
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ $.Release.Name }}-{{ $zone }}
+  name: {{ $.Release.Name }}-{{ include "coppicedb.zoneName" $zone }}
   labels: {{- include "coppicedb.labels" $ | nindent 4 }}
 spec:
   serviceName: {{ $.Release.Name }}-peers

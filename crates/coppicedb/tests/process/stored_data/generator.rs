@@ -1,6 +1,7 @@
 //! Writes a data directory in which the store and the log each hold items, forwarders, a migrated range, a promoted
-//! hash key, ledger entries and retry records. The log also holds a deleted table and pending intents.
+//! hash key, ledger entries, retry records, index entries and stream records. The log also holds a deleted table and pending intents.
 
+use super::feeds::add_feeds;
 use super::{DATA_DIRECTORY_NAME, MANIFEST_NAME, Manifest, RecordedCall, Server, TABLE_NAME, get_key, run_tar};
 use crate::harness::{Sandbox, wait_until};
 use rustix::process::Signal;
@@ -82,13 +83,15 @@ impl Generator {
 
     fn create_tables(&mut self) {
         self.run_command("init");
-        let request = json!({
+        let mut request = json!({
             "TableName": TABLE_NAME,
             "BillingMode": "PAY_PER_REQUEST",
             "KeySchema": [{"AttributeName": "player", "KeyType": "HASH"}, {"AttributeName": "slot", "KeyType": "RANGE"}],
             "AttributeDefinitions":
                 [{"AttributeName": "player", "AttributeType": "S"}, {"AttributeName": "slot", "AttributeType": "N"}],
         });
+        add_feeds(&mut request);
+        self.manifest.has_feeds = true;
         self.call_operation("CreateTable", request);
         self.server.client.create_table(PADDING_TABLE_NAME);
     }

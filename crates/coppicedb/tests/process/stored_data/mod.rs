@@ -3,6 +3,7 @@
 //! An archive holds the data directory of a one-node cluster that was killed, and a [`Manifest`] of its contents. The
 //! checks use only the manifest, so the generator can change without invalidating an archive.
 
+mod feeds;
 mod generator;
 
 use crate::client::{Client, send_get, send_post};
@@ -30,6 +31,9 @@ struct Manifest {
     partitions: Vec<Value>,
     /// Acknowledged calls that add to numbers, so that a second execution would change an item.
     calls: Vec<RecordedCall>,
+    /// The table has an index and a stream, as from format 9 on.
+    #[serde(default)]
+    has_feeds: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -145,6 +149,9 @@ fn check_archive(archive_path: &Path) -> bool {
     let has_recovered = server.fetch_metric("coppice_transaction_recoveries_total") > 0.0;
     server.assert_items(&manifest.items);
     manifest.calls.iter().for_each(|call| server.repeat_call(call));
+    if manifest.has_feeds {
+        server.assert_feeds(&manifest.items);
+    }
 
     let new_item = json!({"player": {"S": "new"}, "slot": {"N": "0"}});
     server.client.call_operation("PutItem", &json!({"TableName": TABLE_NAME, "Item": new_item})).unwrap();

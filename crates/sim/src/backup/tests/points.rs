@@ -8,6 +8,9 @@ use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, JOB_TABLE_NAME, ScanRequest};
 use futures::{FutureExt, future::RemoteHandle};
 
+/// The coordinator asks each group for the bounds of restore points this often.
+const GROUP_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
 fn build_time_to_live() -> TableChange {
     TableChange::SetTimeToLive { attribute_name: "revision".into(), is_enabled: true }
 }
@@ -214,6 +217,12 @@ fn has_data_quorum(simulation: &Simulation, map: &ClusterMap, machines: &[Machin
     map.iterate_active_data_groups().any(|group| group.members.iter().filter(is_included).count() > 1)
 }
 
+fn has_leaderless_group(simulation: &Simulation, map: &ClusterMap) -> bool {
+    let world = simulation.get_world();
+    let has_leader = |group_id| world.iterate_shards().any(|(_, node)| node.get_replica_host().is_leader(group_id));
+    !map.iterate_active_data_groups().all(|group| has_leader(group.id))
+}
+
 /// Stops the controller's followers for 12 s, and creates a table from `delay_seconds` into that outage on. Unless
 /// `restarts_all` is set, the quorum needs the earlier leader, so its log survives.
 fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: bool) {
@@ -240,21 +249,36 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: boo
             let time = check.pass_second().await;
             check.sleep_seconds(5).await;
             machines[1..=restarted_count].iter().for_each(|&index| simulation.get_world().start_process(index));
-            time
+            while has_leaderless_group(simulation, &map) {
+                simulation.sleep_for(Duration::from_millis(10)).await;
+            }
+            simulation.sleep_for(GROUP_QUERY_INTERVAL).await;
+            (time, check.host.get_true_unix_seconds() + 1)
         };
-        let (result, time) =
-            futures::future::join(futures::future::try_join_all((0..16).map(create_table)), end_outage).await;
-        result?;
-        let later_time = check.pass_second().await;
+        let create_tables = async {
+            futures::future::try_join_all((0..16).map(create_table)).await?;
+            anyhow::Ok(check.pass_second().await)
+        };
+        let (later_time, (time, first_certain_time)) = futures::future::join(create_tables, end_outage).await;
+        let later_time = later_time?;
+        // A data group can elect its leader later than the controller, and so after `later_time`.
+        let mut times = vec![(time, false, false), (later_time, true, later_time < first_certain_time)];
+        if later_time < first_certain_time {
+            times.push((first_certain_time, true, false));
+            check.pass_second().await;
+        }
         let gaps = check.wait_until_archived().await?.gaps;
         let issue = if delay_seconds == 0 { "known issue 236: " } else { "" };
         ensure!(gaps.is_empty(), "{issue}delay_seconds={delay_seconds} has left gaps={gaps:?}");
         machines[1 + restarted_count..].iter().for_each(|&index| simulation.get_world().start_process(index));
         simulation.wait_until_replicated(None).await;
-        for (time, is_expected) in [(time, false), (later_time, true)] {
-            // A data group can elect its leader later than the controller, and so after `later_time`.
-            let allow_uncertain = time == later_time && has_data_quorum(simulation, &map, &machines[1..]);
-            check.execute_request(build_restore(Some(time), &format!("-{time}"), allow_uncertain)).await?;
+        for (time, is_expected, may_be_uncertain) in times {
+            if let Err(error) = check.start_restore(Some(time), &format!("-{time}")).await {
+                ensure!(may_be_uncertain, "time={time}, first_certain_time={first_certain_time}: {error}");
+                let accepted_times = check.check_refusal(time, "a group did not answer").await?;
+                ensure!(accepted_times.last() <= Some(&first_certain_time), "accepted_times={accepted_times:?}");
+                check.execute_request(build_restore(Some(time), &format!("-{time}"), true)).await?;
+            }
             ensure!(check.wait_for_job().await?.omitted_tables.is_empty());
             check.check_items(&format!("{TABLE_NAME}-{time}"), &[]).await?;
             ensure!(check.find_table(&format!("later0-{time}")).await?.is_some() == is_expected, "time={time}");

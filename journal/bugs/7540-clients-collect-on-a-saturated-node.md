@@ -1,0 +1,19 @@
+# Bug 540: clients in rotation collect on a node whose network is saturated
+
+**Found by** the runs on 24 machines without gateways ([entry 951](../decisions/951-the-recommended-cluster.md)). They served 19,000 to 44,000 item writes/s against 48,000 with 7d50ad21, with a far worse tail, which looked like a regression.
+
+**It is none.** Each build ran with its own generator, and that of 7d50ad21 skips a busy endpoint ([entry 820](../decisions/820-endpoints-in-rotation.md)). `saturated_link.py` limits one node of nine to 1,000 packets a second.
+These are single runs of 10 s with one generator and 512 clients, on four cores of a busy machine.
+
+| Item writes/s; GetItem p99, ms | Nodes of 7d50ad21 | Nodes of 7cf37bb3 |
+| --- | --- | --- |
+| No limit | 8,465; 74 | 8,967; 59 |
+| Clients in rotation | 1,652; 1,778 | 1,604; 1,499 |
+| Clients that skip a busy endpoint | 7,644; 215 | 9,721; 206 |
+
+**Cause.** The slow node gives up its groups in both builds. But every ninth request still crosses its link, so a closed loop serves nine times what that link carries, and nearly all clients wait there.
+
+**Open.** Only the client chooses the endpoint, and a refusal needs the same packets as an answer. A node could close its port, but if all links are saturated, that would move the overload from node to node.
+The shipped `haproxy.cfg` and `nginx.conf` choose the node with the fewest connections, as the last row does.
+
+**Test.** `test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link` is expected to fail.
