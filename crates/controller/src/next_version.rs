@@ -4,4 +4,4 @@
 //! neither: its controller ignores such a report, and its agent refuses to start on such a copy of the map.
 
 /// The version from which the two variants are written.
-pub const NEXT_FORMAT_VERSION: u32 = 10;
+pub const NEXT_FORMAT_VERSION: u32 = 11;

@@ -1,5 +1,5 @@
-//! Runs the ordinary scenario while an operator upgrades, rolls back and finalizes at random. The new release only
-//! supports one more format version.
+//! Runs the ordinary scenario while an operator upgrades, rolls back and finalizes at random. The old release is this
+//! build without its latest format version, so it writes only what that version does not gate.
 //!
 //! Invariants: no directory is raised before the operator asks for it. A shard that has confirmed the new version
 //! keeps it, unless its disk is replaced.
@@ -11,7 +11,7 @@ use anyhow::{Result, ensure};
 use coppicedb_controller::AdminRequest;
 use coppicedb_node::Node;
 use coppicedb_protocol::NodeId;
-use coppicedb_storage::{FormatVersions, LATEST_FORMAT_VERSION};
+use coppicedb_storage::{FormatVersions, LATEST_FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 use fastrand::Rng;
 use futures::future::try_join;
 
@@ -22,8 +22,8 @@ use crate::scenario::{PHASE_TIMEOUT, run_scenario};
 use crate::simulation::{SeedReport, Simulation, run_simulation};
 use crate::world::{MachineIndex, Termination, World};
 
-const OLD_VERSION: u32 = LATEST_FORMAT_VERSION;
-const NEW_VERSION: u32 = OLD_VERSION + 1;
+const OLD_VERSION: u32 = OLDEST_FORMAT_VERSION;
+const NEW_VERSION: u32 = LATEST_FORMAT_VERSION;
 
 /// What the world knows of an upgrade.
 #[derive(Default)]

@@ -13,7 +13,11 @@ use syn::{Attribute, Fields, Item};
 
 const FIRST_SNAPSHOT_VERSION: u32 = 9;
 /// Their types are the JSON of clients and tools. One counts only if a format refers to it.
-const CLIENT_DIRECTORIES: [&str; 6] = ["api", "coppicedb", "object-store", "sim", "workload", "controller/src/admin"];
+const CLIENT_DIRECTORIES: [&str; 4] = ["api", "coppicedb", "object-store", "controller/src/admin"];
+/// No crate that defines a format depends on these, so a type of theirs can only share the name of a format.
+const TOOL_DIRECTORIES: [&str; 2] = ["sim", "workload"];
+/// The lines that the released snapshot of version 9 has only because of such shared names.
+const TOOL_LINES: &str = include_str!("formats/tool-types-in-version-9.txt");
 
 struct Definition {
     name: String,
@@ -111,7 +115,11 @@ fn describe_crates() -> BTreeSet<String> {
     let mut definitions = Vec::new();
     for path in glob::glob(&format!("{}/*/src/**/*.rs", glob::Pattern::escape(crates.to_str().unwrap()))).unwrap() {
         let path = path.unwrap();
-        let is_format = !CLIENT_DIRECTORIES.iter().any(|directory| path.starts_with(crates.join(directory)));
+        let is_below = |directory: &&str| path.starts_with(crates.join(directory));
+        if TOOL_DIRECTORIES.iter().any(is_below) {
+            continue;
+        }
+        let is_format = !CLIENT_DIRECTORIES.iter().any(is_below);
         let file = syn::parse_file(&fs::read_to_string(&path).unwrap()).unwrap();
         collect_definitions(&file.items, is_format, &mut definitions);
     }
@@ -124,7 +132,7 @@ fn build_snapshot_path(version: u32) -> PathBuf {
 
 fn read_snapshot(version: u32) -> BTreeSet<String> {
     let text = fs::read_to_string(build_snapshot_path(version)).expect("`make format-snapshot` writes the snapshot");
-    text.lines().map(String::from).collect()
+    text.lines().filter(|&line| !TOOL_LINES.lines().any(|tool_line| tool_line == line)).map(String::from).collect()
 }
 
 #[test]

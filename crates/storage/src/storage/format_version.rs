@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::{LogSequence, OpenError, Storage};
 
 /// The latest version of data directories and of frames that this release supports; see `docs/internals/formats.md`.
-pub const LATEST_FORMAT_VERSION: u32 = 9;
+pub const LATEST_FORMAT_VERSION: u32 = 10;
 /// The oldest version that this release writes. A directory of an earlier one is raised to it at its first start.
 pub const OLDEST_FORMAT_VERSION: u32 = 9;
 
