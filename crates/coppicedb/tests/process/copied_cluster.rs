@@ -187,8 +187,9 @@ fn test_copy_deletes_no_object_of_the_stream_archive_until_it_is_confirmed() {
     let run_admin =
         |command: &str, index| sandbox.expect_success(&format!("{command} --endpoint {}", sandbox.get_url(index)));
     let count_objects = || {
-        let output =
-            Command::new("find").arg(sandbox.get_path("archive")).args(["-type", "f", "-name", "*-*"]).output();
+        // An upload in progress is a file `NAME#NUMBER`, and not yet an object.
+        let filter = ["-type", "f", "-name", "*-*", "!", "-name", "*#*"];
+        let output = Command::new("find").arg(sandbox.get_path("archive")).args(filter).output();
         output.unwrap().stdout.iter().filter(|&&byte| byte == b'\n').count()
     };
     let start_single_node = |index: u16, flags: &str| {
