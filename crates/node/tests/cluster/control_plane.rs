@@ -435,7 +435,14 @@ fn test_emptied_node_joins_soon_after_its_connections_stop_failing() {
 fn test_few_nodes_of_a_sparse_cluster_dial_the_controller_for_a_new_map() {
     const GRID_WIDTH: usize = 7;
     let node_count = GRID_WIDTH * GRID_WIDTH;
-    let mut cluster = Cluster::bootstrap_cluster(node_count, 63, |_, config| config.batching.max_mesh_node_count = 0);
+    let mut cluster = Cluster::start_waiting_nodes(node_count, 63, |_, config| config.batching.max_mesh_node_count = 0);
+    // Otherwise `init` dials every node to raise its version, and this harness closes no idle connection.
+    for index in 0..node_count {
+        cluster.crash_node(index);
+        cluster.latest_versions.insert(index, coppicedb_storage::OLDEST_FORMAT_VERSION);
+        cluster.start_node(index);
+    }
+    cluster.run_init();
     let leader_index = cluster.find_leader(GroupId::CONTROLLER);
     cluster.used_links.clear();
     let table = Table::create_table(&mut cluster);

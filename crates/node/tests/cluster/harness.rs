@@ -74,10 +74,14 @@ impl Cluster {
     /// Bootstraps a cluster and waits until it is fully replicated and its leaders are placed.
     pub fn bootstrap_cluster(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {
         let mut cluster = Self::start_waiting_nodes(node_count, seed, configure);
-        cluster.execute_admin_request(0, AdminRequest::Init).unwrap();
-        cluster.wait_for_replication();
-        cluster.advance_time(Duration::from_secs(3));
+        cluster.run_init();
         cluster
+    }
+
+    pub fn run_init(&mut self) {
+        self.execute_admin_request(0, AdminRequest::Init).unwrap();
+        self.wait_for_replication();
+        self.advance_time(Duration::from_secs(3));
     }
 
     pub fn start_waiting_nodes(node_count: usize, seed: u64, configure: impl Fn(usize, &mut NodeConfig)) -> Self {

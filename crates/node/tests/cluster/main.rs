@@ -30,6 +30,7 @@ mod upgrades;
 
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Condition, Direction, Item, WriteKind};
+use coppicedb_network::Header;
 use coppicedb_node::NodeError;
 use coppicedb_protocol::*;
 use harness::*;
@@ -262,6 +263,7 @@ fn test_gateway_finds_a_detour_to_a_leader_whose_frames_still_arrive() {
 
 #[test]
 fn test_malformed_and_foreign_frames_have_no_effect() {
+    const CLUSTER_ID_END: usize = 10;
     // The same seed gives both clusters the same node ids, so only the cluster id tells them apart.
     let (mut cluster, table) = create_cluster(20);
     let (mut twin, twin_table) = create_cluster(20);
@@ -273,7 +275,8 @@ fn test_malformed_and_foreign_frames_have_no_effect() {
     }
     twin.advance_time(Duration::from_millis(1));
     let (_, _, mut frame) = twin.queued_frames.into_iter().max_by_key(|(_, _, frame)| frame.len()).unwrap();
-    frame[1] ^= 1;
+    let (header, _) = Header::read_from(&frame).unwrap();
+    Header { cluster_id: header.cluster_id ^ 1, ..header }.write_to(&mut frame);
 
     let mut rng = fastrand::Rng::with_seed(1);
     let node = cluster.get_node(leader);
@@ -281,7 +284,7 @@ fn test_malformed_and_foreign_frames_have_no_effect() {
     for length in 0..=frame.len() {
         node.handle_frame(&address, &frame[..length]);
         let mut damaged_frame = frame.clone();
-        damaged_frame[rng.usize(2..frame.len())] = rng.u8(..);
+        damaged_frame[rng.usize(CLUSTER_ID_END..frame.len())] = rng.u8(..);
         node.handle_frame(&address, &damaged_frame);
     }
     assert!(node.get_metrics().peers.malformed_frame_count > 0);

@@ -189,7 +189,8 @@ fn test_salvage_of_one_node_lists_every_partial_trade_and_no_finished_one() {
 fn test_salvage_takes_damaged_keys_from_another_replica_and_brings_that_up_to_date() {
     let mut cluster = Cluster::bootstrap_cluster(3, 97, |_, _| {});
     let table = Table::create_table(&mut cluster);
-    let has_checkpoint = |(_, node): (usize, &Node)| node.get_metrics().storage.checkpoint_count > 0;
+    // The first checkpoint is that of `init`, which raises the format version.
+    let has_checkpoint = |(_, node): (usize, &Node)| node.get_metrics().storage.checkpoint_count > 1;
     while !cluster.iterate_nodes().all(has_checkpoint) {
         (0..30).for_each(|id| table.put_items(&mut cluster, 0, id..id + 1, 0));
     }

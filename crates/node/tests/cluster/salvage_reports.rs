@@ -128,7 +128,8 @@ fn test_salvage_names_a_table_whose_partial_trades_it_cannot_list() {
 fn test_salvage_names_a_group_whose_leaf_records_are_lost_and_copies_its_items() {
     let mut cluster = Cluster::bootstrap_cluster(3, 97, |_, _| {});
     let table = Table::create_table(&mut cluster);
-    while cluster.get_node(0).get_metrics().storage.checkpoint_count == 0 {
+    // The first checkpoint is that of `init`, which raises the format version.
+    while cluster.get_node(0).get_metrics().storage.checkpoint_count < 2 {
         (0..30).for_each(|id| table.put_items(&mut cluster, 0, id..id + 1, 0));
     }
     let disk = cluster.disks[0].copy_machine();

@@ -111,12 +111,12 @@ fn test_old_disk_with_the_old_release_counts_as_down_until_it_is_upgraded() {
 
 #[test]
 fn test_init_chooses_the_latest_version_that_all_nodes_support() {
-    for (new_count, expected_version) in [(3, NEW_VERSION), (2, OLD_VERSION)] {
+    for (new_count, expected_version) in [(3, NEW_VERSION), (2, OLDEST_FORMAT_VERSION)] {
         let cluster = &mut Cluster::start_waiting_nodes(3, 4, |_, _| {});
         (0..new_count).for_each(|index| restart_node(cluster, index, NEW_VERSION));
         let result = cluster.execute_admin_request(0, AdminRequest::Init);
         let Ok(AdminResponse::Message(confirmation)) = result else { panic!("result={result:?}") };
-        assert_eq!(confirmation.message.contains("finalize-upgrade"), expected_version == OLD_VERSION);
+        assert_eq!(confirmation.message.contains("finalize-upgrade"), expected_version != NEW_VERSION);
         assert_eq!(list_versions(cluster), [expected_version; 3]);
     }
 }

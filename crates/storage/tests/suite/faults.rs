@@ -65,7 +65,7 @@ fn test_engine_that_lost_a_checkpoint_is_damage() {
 fn test_newer_format_is_refused() {
     let disk = MemoryDisk::new(1);
     drop(open_storage(&disk));
-    let next_version = u32::from_le_bytes(*disk.read_metadata().unwrap().unwrap().first_chunk().unwrap()) + 1;
+    let next_version = coppicedb_storage::LATEST_FORMAT_VERSION + 1;
     let version = next_version.to_le_bytes();
     let metadata = [&version[..], &xxhash_rust::xxh3::xxh3_64(&version).to_le_bytes()].concat();
     disk.write_checkpoint(&WriteBuffer::default(), &metadata).unwrap();

@@ -1,6 +1,6 @@
 //! The format version of a directory: its log has one layout, and releases that lack it refuse the directory.
 
-use coppicedb_storage::{BLOCK_BYTES, Engine, FileSystem, LATEST_FORMAT_VERSION, OpenError};
+use coppicedb_storage::{BLOCK_BYTES, Engine, FileSystem, LATEST_FORMAT_VERSION, OLDEST_FORMAT_VERSION, OpenError};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::*;
@@ -56,7 +56,7 @@ fn test_raised_version_is_refused_as_soon_as_its_record_is_synced() {
 
     let mut opened = open_as_next_release(&disk);
     assert!(opened.storage.raise_format_version(next_version) && !opened.storage.raise_format_version(next_version));
-    assert_eq!(opened.storage.get_format_versions().durable, LATEST_FORMAT_VERSION);
+    assert_eq!(opened.storage.get_format_versions().durable, OLDEST_FORMAT_VERSION);
     sync_record(&mut opened, b"later");
     assert_eq!(opened.storage.get_format_versions().durable, next_version);
     drop(opened);
