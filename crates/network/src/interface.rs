@@ -12,6 +12,21 @@ pub trait Payload: Serialize {
     /// Returns the time for which a working receiver may send nothing back, unless it may never do so. A peer that is
     /// silent for longer is probed.
     fn get_reply_delay(&self) -> Option<Duration>;
+
+    /// Returns the list that the message holds, if its size follows from that list's length.
+    fn describe_list(&self) -> Option<MessageList> {
+        None
+    }
+}
+
+/// A list that makes up most of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs)]
+pub enum MessageList {
+    /// The leaves and forwarders of an inspection.
+    Partitions { partition_count: usize },
+    /// A page, which ends with the item that reaches its size limit.
+    Items { item_count: usize, last_item_bytes: usize },
 }
 
 /// What may delay a message. A frame has the highest class of its messages.
@@ -87,8 +102,13 @@ impl Default for BatchingConfig {
 pub struct PeerCounters {
     /// Messages in the frames that were sent.
     pub sent_message_count: u64,
-    /// The size of the largest of those messages. A frame that passes through a relay is not one.
+    /// The size of the largest of those messages. A frame that passes through a relay is not one, and neither is a
+    /// message with a [`MessageList`].
     pub largest_message_bytes: usize,
+    /// The size of the largest message that lists partitions, and their count.
+    pub largest_inspection: (usize, usize),
+    /// The size of the largest page without its last item, and its item count.
+    pub largest_page: (usize, usize),
     /// Frames that were malformed or had another format version.
     pub malformed_frame_count: u64,
     /// Frames of other nodes that this node passed on as a relay.
@@ -105,4 +125,18 @@ pub struct PeerCounters {
     pub saturation_report_count: u64,
     /// Probes and their replies that got no frame of their own, because one of the two nodes is saturated.
     pub shared_probe_count: u64,
+}
+
+impl PeerCounters {
+    pub(crate) fn observe_message_size(&mut self, message_bytes: usize, list: Option<MessageList>) {
+        match list {
+            None => self.largest_message_bytes = self.largest_message_bytes.max(message_bytes),
+            Some(MessageList::Partitions { partition_count }) => {
+                self.largest_inspection = self.largest_inspection.max((message_bytes, partition_count));
+            }
+            Some(MessageList::Items { item_count, last_item_bytes }) => {
+                self.largest_page = self.largest_page.max((message_bytes.saturating_sub(last_item_bytes), item_count));
+            }
+        }
+    }
 }

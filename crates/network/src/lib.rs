@@ -25,6 +25,6 @@ mod trunks;
 mod write_queue;
 
 pub use frame::{Deadline, FIRST_HEADER_VERSION, HEADER_BYTES, Header, LinkMessage, RelayPurpose};
-pub use interface::{BatchingConfig, NetworkEvent, Payload, PeerCounters, Sender, TrafficClass};
+pub use interface::{BatchingConfig, MessageList, NetworkEvent, Payload, PeerCounters, Sender, TrafficClass};
 pub use multiplexer::{Multiplexer, PeerEvent, ShardMessage};
 pub use network::{Network, Received, ReceivedHeader};

@@ -3,8 +3,8 @@
 use crate::bulk::BulkCharge;
 use crate::slowness::SlownessReport;
 use bytes::Bytes;
-use coppicedb_network::{Deadline, Payload, TrafficClass};
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, HistoryStamp, NodeId};
+use coppicedb_network::{Deadline, MessageList, Payload, TrafficClass};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResponse, GroupResult, HistoryStamp, NodeId};
 use coppicedb_replica::{CommitCondition, ReplicaMessage, TermConfirmation};
 use coppicedb_router::{RouterMessage, TryId};
 use serde::{Deserialize, Serialize};
@@ -87,6 +87,19 @@ impl<R: Serialize> Payload for Message<R> {
             // The few fixed peers of gossip are worth a connection.
             Self::Router(RouterMessage::GetRoutes(_)) => TrafficClass::Direct,
             _ => TrafficClass::Relayable,
+        }
+    }
+
+    fn describe_list(&self) -> Option<MessageList> {
+        let Self::Reply(Reply { result: Ok(response), .. }) = self else { return None };
+        match response {
+            GroupResponse::Inspection(inspection) => {
+                Some(MessageList::Partitions { partition_count: inspection.partitions.len() })
+            }
+            GroupResponse::Page { items, .. } => {
+                Some(MessageList::Items { item_count: items.len(), last_item_bytes: items.last()?.as_bytes().len() })
+            }
+            _ => None,
         }
     }
 

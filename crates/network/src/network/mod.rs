@@ -13,7 +13,7 @@ use crate::batching::{Batching, TransitBaseline};
 use crate::frame::{Deadline, Envelope, FIRST_HEADER_VERSION, HEADER_BYTES, LinkMessage};
 use crate::grid::Grid;
 use crate::links::{Detour, Links};
-use crate::{BatchingConfig, Payload, PeerCounters, RelayPurpose, TrafficClass};
+use crate::{BatchingConfig, MessageList, Payload, PeerCounters, RelayPurpose, TrafficClass};
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState, PeerAddress, encode_into};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -67,6 +67,7 @@ struct SendOptions {
     class: TrafficClass,
     max_delay: Duration,
     reply_delay: Option<Duration>,
+    list: Option<MessageList>,
 }
 
 /// A frame whose header is still blank.
@@ -312,7 +313,7 @@ impl Network {
     pub fn send_message(&mut self, node_id: NodeId, message: &impl Payload, max_delay: Duration) -> bool {
         let class = message.get_class();
         let reply_delay = message.get_reply_delay();
-        let options = SendOptions { path: Path::Current, class, max_delay, reply_delay };
+        let options = SendOptions { path: Path::Current, class, max_delay, reply_delay, list: message.describe_list() };
         self.append_message(node_id, &Envelope::Payload(message), options)
     }
 
@@ -325,7 +326,7 @@ impl Network {
         let path = if node_id.is_some() { Path::Current } else { Path::Fixed(None) };
         let frame = Frame::from_message(&Envelope::Payload(message), path, needs_reply.then_some(Duration::ZERO));
         self.counters.sent_message_count += 1;
-        self.counters.largest_message_bytes = self.counters.largest_message_bytes.max(frame.bytes.len() - HEADER_BYTES);
+        self.counters.observe_message_size(frame.bytes.len() - HEADER_BYTES, message.describe_list());
         self.closed_frames.push((node_id.unwrap_or_default(), address, frame));
     }
 
@@ -352,13 +353,14 @@ impl Network {
                 | LinkMessage::Forwarded { purpose: RelayPurpose::Grid { needs_reply: true }, .. }
         );
         let reply_delay = needs_reply.then_some(Duration::ZERO);
-        let options = SendOptions { path, class: TrafficClass::Direct, max_delay: Duration::ZERO, reply_delay };
+        let options =
+            SendOptions { path, class: TrafficClass::Direct, max_delay: Duration::ZERO, reply_delay, list: None };
         self.append_message(node_id, &Envelope::<()>::Link(message), options)
     }
 
     /// Encodes `message` into the open frame for `node_id`. Returns whether there is an address.
     fn append_message(&mut self, node_id: NodeId, message: &Envelope<impl Serialize>, options: SendOptions) -> bool {
-        let SendOptions { path, class, mut max_delay, reply_delay } = options;
+        let SendOptions { path, class, mut max_delay, reply_delay, list } = options;
         let Some(peer) = find_peer(&mut self.peers, &self.map, node_id) else { return false };
         let frame = &mut peer.frame;
         if frame.bytes.is_empty() {
@@ -382,8 +384,7 @@ impl Network {
         let previous_bytes = frame.bytes.len();
         encode_into(message, &mut frame.bytes);
         if matches!(message, Envelope::Payload(_)) {
-            let message_bytes = frame.bytes.len() - previous_bytes;
-            self.counters.largest_message_bytes = self.counters.largest_message_bytes.max(message_bytes);
+            self.counters.observe_message_size(frame.bytes.len() - previous_bytes, list);
         }
         frame.reply_delay = frame.reply_delay.into_iter().chain(reply_delay).min();
         frame.message_count += 1;

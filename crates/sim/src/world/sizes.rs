@@ -8,8 +8,14 @@ use super::World;
 const MAX_CHANGE_BYTES: usize = 12_000;
 /// A migration's chunk grows to this multiple of `chunk_size_bytes`.
 const MAX_CHUNK_GROWTH: usize = 32;
-/// The largest page that a client requests, with one more item.
-const MAX_PAGE_BYTES: usize = 30_000;
+/// The largest reply to a client's request, apart from the lists below.
+const MAX_REPLY_BYTES: usize = 30_000;
+/// The largest size limit of a page that a client requests. The page's last item can exceed it.
+const MAX_PAGE_LIMIT_BYTES: usize = 200 << 7;
+/// What the encoding adds to an item's size by DynamoDB's rule.
+const MAX_ITEM_OVERHEAD_BYTES: usize = 32;
+/// One leaf or forwarder of an inspection, with two keys of the workloads and its parents.
+const MAX_PARTITION_VIEW_BYTES: usize = 200;
 
 impl World {
     /// Fails if a running node has proposed an entry, or sent a message, that exceeds its bound.
@@ -21,7 +27,7 @@ impl World {
         let max_entry_bytes = replica.max_batch_bytes + max_seal_bytes + MAX_CHANGE_BYTES;
         // A small store can end with a sealed record, and its encoding is larger than its keys and values.
         let max_snapshot_bytes = 2 * replica.snapshot_chunk_bytes + max_seal_bytes;
-        let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_PAGE_BYTES);
+        let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_REPLY_BYTES);
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         for node in processes.flat_map(|process| process.iterate_nodes()) {
             let metrics = node.get_metrics();
@@ -29,6 +35,16 @@ impl World {
             let message_bytes = metrics.peers.largest_message_bytes;
             ensure!(entry_bytes <= max_entry_bytes, "entry_bytes={entry_bytes} exceeds {max_entry_bytes}");
             ensure!(message_bytes <= max_message_bytes, "message_bytes={message_bytes} exceeds {max_message_bytes}");
+            let (inspection_bytes, partition_count) = metrics.peers.largest_inspection;
+            ensure!(
+                inspection_bytes <= max_message_bytes.max(partition_count * MAX_PARTITION_VIEW_BYTES),
+                "inspection_bytes={inspection_bytes} exceeds the bound for partition_count={partition_count}"
+            );
+            let (page_bytes, item_count) = metrics.peers.largest_page;
+            ensure!(
+                page_bytes <= MAX_PAGE_LIMIT_BYTES + (item_count + 8) * MAX_ITEM_OVERHEAD_BYTES,
+                "page_bytes={page_bytes}, without the last item, exceeds the bound for item_count={item_count}"
+            );
         }
         Ok(())
     }
