@@ -12,10 +12,13 @@ use coppicedb_protocol::{
 use futures::future::join_all;
 
 use super::ItemAddress;
+use crate::operator::POLL_INTERVAL;
 use crate::simulation::Simulation;
 
 /// The size and the timeout of each burst. The short timeout ends before a slow recovery could break a deadlock.
 const BURSTS: [(usize, Duration); 2] = [(16, REQUEST_TIMEOUT), (4, Duration::from_millis(1_500))];
+/// The bursts that may be repeated because a leader suspended its migrating leaves during them.
+const MAX_INTERRUPTION_COUNT: u32 = 2;
 /// No other workload uses this hash key.
 const HASH_KEY: u64 = u64::MAX;
 /// A burst can overfill a smaller write buffer during one slow checkpoint. A real node has at least 1 MiB.
@@ -65,16 +68,50 @@ pub(super) async fn check_contention(simulation: &Simulation, table_ids: &[Table
     }
     simulation.sleep_for(compute_start_delay(simulation)).await;
     let writes: Vec<_> = table_ids.iter().map(|&id| ItemAddress::new(id, HASH_KEY, 0).build_put(0, 0, None)).collect();
+    let mut interruption_count = 0;
     for (transaction_count, timeout) in BURSTS {
-        let deadline = simulation.get_time() + timeout;
-        let calls = (0..transaction_count)
-            .map(|_| send_transaction(simulation, simulation.build_transaction(writes.clone()), deadline));
-        for result in join_all(calls).await {
-            let is_committed = matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))));
-            ensure!(is_committed, "no progress: a contended transaction got result={result:?} without any fault");
+        loop {
+            while is_any_leaf_suspended(simulation) {
+                simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            let suspension_count = count_suspensions(simulation);
+            let deadline = simulation.get_time() + timeout;
+            let calls = (0..transaction_count)
+                .map(|_| send_transaction(simulation, simulation.build_transaction(writes.clone()), deadline));
+            let mut results = join_all(calls).await;
+            results.retain(|result| {
+                !matches!(result, Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))))
+            });
+            let Some(result) = results.first() else { break };
+            // A burst is a viral load under the profile's limits, and a suspension may outlast its timeout.
+            let is_interrupted = count_suspensions(simulation) > suspension_count
+                && results.iter().all(|result| matches!(result, Some(Err(_))));
+            interruption_count += 1;
+            ensure!(
+                is_interrupted && interruption_count <= MAX_INTERRUPTION_COUNT,
+                "no progress: a contended transaction got result={result:?} without any fault"
+            );
+            simulation.count_branch("burst repeated after a suspension");
         }
     }
     Ok(())
+}
+
+fn count_suspensions(simulation: &Simulation) -> u64 {
+    let world = simulation.get_world();
+    let processes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
+    processes
+        .flat_map(|process| process.iterate_nodes())
+        .map(|node| node.get_metrics().partition.suspension_count)
+        .sum()
+}
+
+fn is_any_leaf_suspended(simulation: &Simulation) -> bool {
+    let world = simulation.get_world();
+    let processes = world.machines.iter().filter_map(|machine| machine.process.as_ref());
+    let mut leaders =
+        processes.flat_map(|process| process.iterate_nodes()).flat_map(|node| node.iterate_partition_leaders());
+    leaders.any(|(.., leader)| leader.get_suspension_end().is_some())
 }
 
 #[cfg(test)]
