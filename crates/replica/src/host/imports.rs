@@ -300,7 +300,9 @@ impl ReplicaHost {
     /// The copy for a new member would keep the other replicas from accepting writes, so it waits for more space.
     fn discard_oversized_import(&mut self, group_id: GroupId) {
         let staged_bytes = self.imports.by_group[&group_id].window.get_received_bytes();
-        let free_bytes = self.context.storage.get_statistics().free_disk_bytes;
+        // A write can find the disk full before the next tick measures it. The earlier free space may never return.
+        let storage = &self.context.storage;
+        let free_bytes = if storage.is_below_disk_reserve() { storage.get_statistics().free_disk_bytes } else { 0 };
         tracing::warn!(%group_id, staged_bytes, free_bytes, "discarding an incomplete copy, because the disk is full");
         self.oversized_copies.record_failure(group_id, staged_bytes, free_bytes);
         self.fail_import(group_id, None);

@@ -310,6 +310,30 @@ fn test_copy_that_fills_its_only_destination_is_finished_or_discarded() {
 }
 
 #[test]
+fn test_copy_starts_again_after_another_program_has_briefly_filled_the_disk() {
+    for delay_ms in [10, 30, 50] {
+        let mut cluster = Cluster::new(1, 2, ReplicaConfig::default());
+        cluster.create_group(GROUP, vec![0]);
+        for index in 0..40u8 {
+            let value = Bytes::from(vec![0; 256 << 10]);
+            let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+            cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+            cluster.write_durably(GROUP);
+        }
+        cluster.machines[1].disk.set_capacity(1 << 30);
+        cluster.set_placement(GROUP, vec![0, 1]);
+        cluster.wait_until(|cluster| cluster.get_host(1).has_replicas());
+        cluster.run_for(delay_ms * MILLISECOND);
+        let disk = &cluster.machines[1].disk;
+        disk.set_capacity(disk.get_used_bytes());
+        cluster.run_for(SECOND);
+        assert!(!cluster.get_host(1).has_replica(GROUP), "delay_ms={delay_ms}");
+        cluster.machines[1].disk.set_capacity(1 << 30);
+        cluster.wait_for_convergence();
+    }
+}
+
+#[test]
 fn test_installed_snapshot_outlasts_a_leader_that_cannot_add_it_at_once() {
     let mut cluster = Cluster::with_group(4, ReplicaConfig::default());
     cluster.network.queue_filter = Some(|from, _, text| from == 3 && text.contains("Installed"));
