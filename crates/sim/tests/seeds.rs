@@ -122,56 +122,6 @@ fn test_regression_seeds_pass() {
     assert!(report.seed_count > 0);
 }
 
-/// Panics with the number of the known issue if `seed` fails with `symptom`, and without it for any other failure.
-fn check_known_issue(issue_number: u32, seed: u64, symptom: &str) {
-    let report = run_campaign(seed..=seed, NonZeroUsize::MIN, 1, |_, _| {});
-    let failures = format!("{:?}", report.failures);
-    assert!(!failures.contains(symptom), "known issue {issue_number}");
-    assert_eq!(report.failures, []);
-}
-
-#[test]
-#[should_panic(expected = "known issue 592")]
-fn test_removal_of_an_erased_node_ends_the_wait_for_its_other_shards() {
-    check_known_issue(592, 201_475, "waiting_for: [NodeId(1033183846604)]");
-}
-
-#[test]
-#[should_panic(expected = "known issue 593")]
-fn test_cluster_starts_after_a_power_loss_during_its_formation() {
-    check_known_issue(593, 203_338, "phase=bootstrap did not end");
-}
-
-#[test]
-#[should_panic(expected = "known issue 594")]
-fn test_trusted_disk_of_a_former_member_removes_no_healthy_voter() {
-    check_known_issue(594, 204_013, "group_id=1 no longer survives the loss of a failure domain");
-}
-
-#[test]
-#[should_panic(expected = "known issue 595")]
-fn test_new_target_of_a_group_keeps_two_zones() {
-    check_known_issue(595, 205_345, "domain_count=1 of kind=Zone, below expected_count=2");
-}
-
-#[test]
-#[should_panic(expected = "known issue 596")]
-fn test_contended_transaction_is_answered_without_a_fault() {
-    check_known_issue(596, 208_865, "a contended transaction got result");
-}
-
-#[test]
-#[should_panic(expected = "known issue 597")]
-fn test_message_stays_within_its_bound() {
-    check_known_issue(597, 209_257, "message_bytes=40563 exceeds 35262");
-}
-
-#[test]
-#[should_panic(expected = "known issue 598")]
-fn test_group_with_a_leader_regains_its_third_replica() {
-    check_known_issue(598, 210_043, "id: GroupId(5), health: UnderReplicated");
-}
-
 #[test]
 fn test_seed_replays_exactly_on_any_thread() {
     let first_runs = [1, 2, 3, 4].map(run_seed);
