@@ -9,28 +9,25 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES};
+pub(crate) use coppicedb_storage::is_unreadable;
+use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES, StorageError};
 
 use crate::tables::TableReader;
 
 /// The delays before the further reads of data that has failed its checksum.
 pub(crate) const INVALID_DATA_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(20)];
-/// Likewise after `EIO`.
+/// Likewise after an error that [`is_unreadable`] accepts.
 pub(crate) const UNREADABLE_DATA_DELAYS: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(200), Duration::from_secs(1)];
 
 /// Ends the name under which a file with unreadable sectors is kept, since they can become readable again.
 pub(crate) const UNREADABLE_EXTENSION: &str = "unreadable";
 
-pub(crate) fn is_unreadable(error: &io::Error) -> bool {
-    error.raw_os_error() == Some(libc::EIO)
-}
-
 pub(crate) fn is_invalid(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
 }
 
-/// Repeats `read` while it fails with `EIO` or `InvalidData`, until one of the two has exhausted its delays.
+/// Repeats `read` while the data is unreadable or invalid, until one of the two has exhausted its delays.
 pub(crate) fn retry_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let mut invalid_data_delays = INVALID_DATA_DELAYS.into_iter();
     let mut unreadable_data_delays = UNREADABLE_DATA_DELAYS.into_iter();
@@ -74,19 +71,22 @@ impl DeviceFile {
 /// Fails unless the device returns the first byte of some file in `directory`.
 pub(crate) fn probe_device(directory: &Path) -> io::Result<()> {
     let read_first_byte = |entry: fs::DirEntry| DeviceFile::open(&entry.path())?.read_bytes(0..1);
-    if fs::read_dir(directory)?.any(|entry| entry.and_then(read_first_byte).is_ok()) {
-        return Ok(());
+    for entry in fs::read_dir(directory)? {
+        match entry.and_then(read_first_byte) {
+            Err(error) if !StorageError::is_resource_exhausted(&error) => {}
+            result => return result.map(drop),
+        }
     }
     Err(io::Error::other(format!("the device fails every read in directory={}", directory.display())))
 }
 
-/// Like [`retry_read`] for a file in `directory`, but fails with `EIO` only if the device answers another read between
-/// two such failures.
+/// Like [`retry_read`] for a file in `directory`, but reports unreadable data only if the device answers another read
+/// between two such failures.
 pub(crate) fn confirm_unreadable<T>(directory: &Path, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     confirm_result(directory, retry_read(&mut read), read)
 }
 
-/// Returns `result`, unless it is `EIO`. Then it probes the device of `directory`, and repeats `read`.
+/// Returns `result`, unless it reports unreadable data. Then it probes the device of `directory`, and repeats `read`.
 pub(crate) fn confirm_result<T>(
     directory: &Path,
     result: io::Result<T>,

@@ -51,6 +51,28 @@ impl StorageError {
     }
 }
 
+/// Returns whether the `error` of a read can be confined to some sectors. Only a read of other data shows that it is.
+///
+/// Linux reports any failure of the device as `EIO` to a read through the page cache. A read with `O_DIRECT` gets the
+/// number that `blk_status_to_errno` gives the device's status. Those for a lost path, a reservation conflict and an
+/// offline device (`ENOLINK`, `EBADE` and `ENODEV`) say nothing about the data.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    const ERROR_NUMBERS: [i32; 8] = [
+        libc::EIO,
+        // `BLK_STS_MEDIUM`, `BLK_STS_PROTECTION` and `BLK_STS_TARGET`.
+        libc::ENODATA,
+        libc::EILSEQ,
+        libc::EREMOTEIO,
+        // `BLK_STS_TIMEOUT` and `BLK_STS_DURATION_LIMIT`. A disk can retry a bad sector for longer than those.
+        libc::ETIMEDOUT,
+        libc::ETIME,
+        // `EFSBADCRC` and `EFSCORRUPTED` of ext4 and XFS, whose own record of the file's blocks is damaged.
+        libc::EBADMSG,
+        libc::EUCLEAN,
+    ];
+    error.raw_os_error().is_some_and(|number| ERROR_NUMBERS.contains(&number))
+}
+
 impl From<StorageError> for OpenError {
     fn from(error: StorageError) -> Self {
         match error {

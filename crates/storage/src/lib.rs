@@ -37,7 +37,7 @@ pub use disk::{
     BLOCK_BYTES, BackgroundStatistics, Disk, DiskUsage, Engine, EngineReader, EngineStatus, File, FileSystem,
     LookupStep, MarkerStore, PausedLookup, ReadAhead, ScanStep, SpillDirectory, WriteLoad,
 };
-pub use error::{OpenError, StorageError};
+pub use error::{OpenError, StorageError, is_unreadable};
 pub use log::{AlignedBuffer, LogJob, LogSequence, LogWorker, MAX_RECORD_BYTES, correct_bit};
 pub use snapshot::{SnapshotCursor, SnapshotEntry, StoreSnapshot};
 pub use spill::{SpillFile, SpillRead};

@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use coppicedb_storage::is_unreadable;
 use rustix::fs::{Advice, fadvise};
-use rustix::io::Errno;
 
-/// The delays before the further reads after `EIO`.
+/// The delays before the further reads of unreadable data.
 const UNREADABLE_DATA_DELAYS: [Duration; 3] =
     [Duration::from_millis(50), Duration::from_millis(200), Duration::from_secs(1)];
 /// Data that fails its checksum is read this many times.
@@ -24,10 +24,6 @@ pub(crate) fn list_names(directory: &Path) -> io::Result<Vec<String>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect(),
     }
-}
-
-fn is_unreadable(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 /// A file of an old store. A missing one reads like an empty one.

@@ -68,7 +68,7 @@ impl OpenFile {
         Ok(data.len())
     }
 
-    /// Fails with `EIO` only after repeated attempts, between which the device has answered another read.
+    /// Reports unreadable data only after repeated attempts, between which the device has answered another read.
     fn read_with_confirmation(&self, directory: &Path, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut read = || self.read_device(offset, buffer);
         // With the delays of each block's retries, the inspection of a whole unreadable table would take a day.

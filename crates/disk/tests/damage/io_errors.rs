@@ -38,13 +38,62 @@ fn test_one_wrong_or_failed_read_of_a_start_a_request_or_the_scrubber_is_no_dama
 
 #[test]
 fn test_unreadable_sector_costs_the_keys_of_its_blocks_and_stops_no_node() {
+    check_repair_of_unreadable_sector(IO_ERROR);
+}
+
+#[test]
+fn test_medium_or_protection_error_counts_as_an_unreadable_sector() {
+    [libc::ENODATA, libc::EILSEQ].into_iter().for_each(|number| check_repair_of_unreadable_sector(-number as i64));
+}
+
+#[test]
+fn test_medium_error_in_a_manifest_or_in_the_log_prevents_no_start() {
+    for suffix in [".manifest", ".segment"] {
+        let fixture = Fixture::new();
+        let mut paths = read_files(fixture.directory.path()).into_keys();
+        let path = paths.find(|path| path.to_string_lossy().ends_with(suffix)).unwrap();
+        let handle_call = move |call: &Call| {
+            let [_, _, _, offset, ..] = call.arguments;
+            (call.path == path && offset == 0).then_some(-libc::ENODATA as i64)
+        };
+        intercept_calls(libc::SYS_pread64, handle_call, || {
+            assert!(fixture.verify_contents(&mut fixture.open_storage().unwrap().storage), "suffix={suffix}");
+        });
+    }
+}
+
+#[test]
+fn test_inspection_that_always_fails_after_its_first_step_stops_the_node() {
+    let fixture = Fixture::new();
+    let table_path = fixture.get_newest_table();
+    let is_armed = Arc::new(AtomicBool::new(false));
+    let flag = Arc::clone(&is_armed);
+    // The last step of an inspection reads the key file.
+    let handle_call = move |call: &Call| {
+        let has_failed = if is_scrubber_read(call) {
+            call.path == table_path.with_extension("keys")
+        } else {
+            call.path == table_path
+        };
+        let result = if is_scrubber_read(call) { -libc::ENOLINK as i64 } else { IO_ERROR };
+        (has_failed && flag.load(Ordering::SeqCst)).then_some(result)
+    };
+    intercept_calls(libc::SYS_pread64, handle_call, || {
+        let mut opened = fixture.open_storage().unwrap();
+        is_armed.store(true, Ordering::SeqCst);
+        fixture.verify_contents(&mut opened.storage);
+        assert!(matches!(wait_for_failure(&mut opened), StorageError::Io(_)));
+    });
+}
+
+fn check_repair_of_unreadable_sector(read_result: i64) {
     let fixture = Fixture::new();
     let table_path = fixture.get_newest_table();
     let inode = table_path.metadata().unwrap().ino();
     let handle_call = move |call: &Call| {
         let [_, _, size_bytes, offset, ..] = call.arguments;
         let is_table = call.path.metadata().is_ok_and(|metadata| metadata.ino() == inode);
-        (is_table && offset < 24_576 && offset + size_bytes > 20_480).then_some(IO_ERROR)
+        (is_table && offset < 24_576 && offset + size_bytes > 20_480).then_some(read_result)
     };
     intercept_calls(libc::SYS_pread64, handle_call, || {
         let mut opened = fixture.open_storage().unwrap();

@@ -9,7 +9,7 @@ use crate::StoreError;
 
 /// The node stops once this many inspections of a table, each after a failed read, have found no damage.
 const MAX_CLEAN_INSPECTION_COUNT: u32 = 100;
-/// It also stops once this many inspections in a row have failed, as they do while the device answers no read.
+/// It also stops once this many inspections of a table in a row have failed, as while the device answers no read.
 const MAX_FAILED_INSPECTION_COUNT: u32 = 3;
 
 /// The outcome of [`Scrubber::run_repair_step`].
@@ -28,7 +28,7 @@ pub struct Scrubber {
     stores: Arc<StoreSet>,
     inspection: Option<Inspection>,
     clean_inspection_counts: BTreeMap<u64, u32>,
-    failed_inspection_count: u32,
+    failed_inspection_counts: BTreeMap<u64, u32>,
     /// The tables that the running pass has yet to finish, the next one last. `None` between passes.
     unverified_tables: Option<Vec<u64>>,
     next_block_index: u32,
@@ -44,7 +44,7 @@ impl Scrubber {
             stores,
             inspection: None,
             clean_inspection_counts: BTreeMap::new(),
-            failed_inspection_count: 0,
+            failed_inspection_counts: BTreeMap::new(),
             unverified_tables: None,
             next_block_index: 0,
         }
@@ -125,7 +125,9 @@ impl Scrubber {
         };
         let table_number = inspection.table_number;
         let result = inspection.run_step(&self.stores, &mut self.key_budget_bytes);
-        self.failed_inspection_count = if result.is_ok() { 0 } else { self.failed_inspection_count + 1 };
+        if matches!(result, Ok(InspectionStep::Finished)) {
+            self.failed_inspection_counts.remove(&table_number);
+        }
         match result {
             Ok(step @ (InspectionStep::Continue | InspectionStep::Confirm)) => {
                 self.inspection = Some(inspection);
@@ -139,15 +141,24 @@ impl Scrubber {
                 self.clean_inspection_counts.remove(&table_number);
             }
             Ok(InspectionStep::Finished) => self.count_clean_inspection(table_number),
-            Err(error) if self.failed_inspection_count >= MAX_FAILED_INSPECTION_COUNT => {
-                self.stores.record_error(&error)
+            // No descriptor is free.
+            Err(StoreError::NoSpace(_)) => {
+                self.inspection = Some(inspection);
+                return RepairStep::Idle;
             }
-            Err(error) => {
-                tracing::warn!(table_number, "cannot inspect a table: {error}");
-                self.stores.damage.lock().request_inspection(table_number, None);
-            }
+            Err(error) => self.count_failed_inspection(table_number, &error),
         }
         RepairStep::Continue
+    }
+
+    fn count_failed_inspection(&mut self, table_number: u64, error: &StoreError) {
+        let count = self.failed_inspection_counts.entry(table_number).or_default();
+        *count += 1;
+        if *count >= MAX_FAILED_INSPECTION_COUNT {
+            return self.stores.record_error(error);
+        }
+        tracing::warn!(table_number, "cannot inspect a table: {error}");
+        self.stores.damage.lock().request_inspection(table_number, None);
     }
 
     /// Skips the requests whose damage is known already.
