@@ -1,8 +1,9 @@
 //! The worker that chooses merges, runs them in steps, and commits their results.
 //!
-//! Invariant: a store has at most one running merge, and the outputs of all running merges fit in the free space.
+//! Invariant: a store has at most one running merge, and the outputs of all running merges fit in the free space. A
+//! merge whose output has exceeded it is not repeated until there is more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::StoreSet;
@@ -14,12 +15,24 @@ use crate::merge::{MergeBacklog, MergeConditions, MergeJob, MergePlan, choose_me
 
 /// For each store with a running merge, its purpose and the disk space that it has reserved.
 pub(super) type RunningMerges = BTreeMap<u64, (IoPurpose, u64)>;
+/// For the store and the inputs of each merge that has lacked space, the output limit that its next attempt needs.
+pub(super) type FailedMerges = BTreeMap<(u64, BTreeSet<u64>), u64>;
+
+/// After a lack of space, the next attempt needs what the merge had written and this fraction more.
+const RETRY_MARGIN_DIVISOR: u64 = 4;
 
 /// A merge that has begun. Dropping it abandons it.
 pub struct Merge {
     stores: Arc<StoreSet>,
     store: u64,
     purpose: IoPurpose,
+    input_numbers: BTreeSet<u64>,
+    /// See [`MergePlan::compute_max_output_bytes`].
+    max_output_bytes: u64,
+    /// See [`MergePlan::compute_output_limit`].
+    limit_bytes: u64,
+    /// As of the last step that succeeded.
+    output_bytes: u64,
     /// `None` once it has ended. The job closes its files before the outputs can be removed.
     job: Option<(MergeJob, JobOutputs)>,
 }
@@ -46,8 +59,23 @@ impl Merge {
         self.advance_job().unwrap_or_else(|error| {
             tracing::debug!(store = self.store, "a merge has failed: {error}");
             self.stores.record_error(&error);
+            if matches!(error, StoreError::NoSpace(_)) {
+                self.record_lack_of_space(&error);
+            }
             MergeStep::Failed
         })
+    }
+
+    fn record_lack_of_space(&self, error: &StoreError) {
+        let Self { store, output_bytes, max_output_bytes, .. } = *self;
+        let mut required_bytes = output_bytes + output_bytes / RETRY_MARGIN_DIVISOR;
+        // The maximum is inexact for compressed blocks, but it holds until the output exceeds it.
+        if output_bytes <= max_output_bytes {
+            required_bytes = required_bytes.min(max_output_bytes);
+        }
+        if self.stores.failed_merges.lock().insert((store, self.input_numbers.clone()), required_bytes).is_none() {
+            tracing::warn!(store, output_bytes, required_bytes, "abandoned a merge: {error}");
+        }
     }
 
     fn advance_job(&mut self) -> Result<MergeStep, StoreError> {
@@ -57,6 +85,10 @@ impl Merge {
             return Ok(MergeStep::Finished);
         }
         let Some(result) = job.run_step(&*self.stores.directory, &mut outputs)? else {
+            self.output_bytes = job.sum_output_bytes();
+            if self.output_bytes > self.limit_bytes {
+                return Err(StoreError::NoSpace(format!("the output exceeds limit_bytes={}", self.limit_bytes)));
+            }
             self.job = Some((job, outputs));
             return Ok(MergeStep::Continue);
         };
@@ -89,16 +121,52 @@ impl StoreSet {
         let damaged_stores = self.damage.lock().list_damaged_stores(&contents);
         let is_busy = |store| merges.contains_key(&store) || damaged_stores.contains(&store);
         conditions.has_slice_merge = merges.values().any(|(purpose, _)| *purpose != IoPurpose::CheckpointMerge);
-        let rewrite = || {
-            self.plan_rewrite(&contents, &is_busy, conditions.usage.free_bytes).filter(|_| !conditions.has_slice_merge)
-        };
-        let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
-        let plan = rewrite().or_else(|| choose_merge(layouts, &is_busy, conditions, &self.config))?;
+        let plan = self.choose_plan(&contents, &is_busy, conditions)?;
         let MergePlan { store, purpose, .. } = plan;
         tracing::debug!(store, ?purpose, inputs = ?plan.get_input_numbers(), "starting a merge");
-        merges.insert(store, (purpose, plan.estimate_output_bytes()));
+        let (input_numbers, max_output_bytes) = (plan.get_input_numbers().clone(), plan.compute_max_output_bytes());
+        let limit_bytes = plan.compute_output_limit(conditions.usage.free_bytes);
+        merges.insert(store, (purpose, max_output_bytes.min(conditions.usage.free_bytes)));
         let job = Some((MergeJob::new(plan, &self.config), JobOutputs::new(self, purpose)));
-        Some(Merge { stores: Arc::clone(self), store, purpose, job })
+        Some(Merge {
+            stores: Arc::clone(self),
+            store,
+            purpose,
+            input_numbers,
+            max_output_bytes,
+            limit_bytes,
+            output_bytes: 0,
+            job,
+        })
+    }
+
+    /// A merge that has lacked space follows all others. A quota can have caused that, or a program that has since ended.
+    fn choose_plan(
+        &self,
+        contents: &Contents,
+        is_busy: &dyn Fn(u64) -> bool,
+        conditions: MergeConditions,
+    ) -> Option<MergePlan> {
+        let mut failed_merges = self.failed_merges.lock();
+        failed_merges.retain(|(store, numbers), _| {
+            contents
+                .stores
+                .get(store)
+                .is_some_and(|layout| numbers.iter().all(|number| layout.find_table(*number).is_some()))
+        });
+        let free_bytes = conditions.usage.free_bytes;
+        let find_plan = |may_repeat: bool| {
+            let is_excluded = |plan: &MergePlan| {
+                let required_bytes = failed_merges.get(&(plan.store, plan.get_input_numbers().clone()));
+                required_bytes
+                    .is_some_and(|size_bytes| !may_repeat || plan.compute_output_limit(free_bytes) < *size_bytes)
+            };
+            let can_run = |plan: &MergePlan| plan.compute_max_output_bytes() <= free_bytes && !is_excluded(plan);
+            let rewrite = self.plan_rewrite(contents, is_busy, &can_run).filter(|_| !conditions.has_slice_merge);
+            let layouts = contents.stores.iter().map(|(store, layout)| (*store, &**layout));
+            rewrite.or_else(|| choose_merge(layouts, is_busy, &is_excluded, conditions, &self.config))
+        };
+        find_plan(false).or_else(|| (!failed_merges.is_empty()).then(|| find_plan(true))?)
     }
 
     /// Returns how far the merges are behind. It visits every table.
@@ -129,13 +197,18 @@ impl StoreSet {
     }
 
     /// Returns the merge that replaces a table with discarded blocks or damaged metadata.
-    fn plan_rewrite(&self, contents: &Contents, is_busy: &dyn Fn(u64) -> bool, free_bytes: u64) -> Option<MergePlan> {
+    fn plan_rewrite(
+        &self,
+        contents: &Contents,
+        is_busy: &dyn Fn(u64) -> bool,
+        can_run: &dyn Fn(&MergePlan) -> bool,
+    ) -> Option<MergePlan> {
         let damage = self.damage.lock();
         contents.iterate_tables().find_map(|(store, table)| {
             let table_number = table.get_id().number;
             let is_due = (table.has_discarded_blocks() || damage.needs_rewrite(table_number)) && !is_busy(store);
             let plan = is_due.then(|| MergePlan::rewrite_table(store, &contents.stores[&store], table_number))??;
-            (plan.estimate_output_bytes() <= free_bytes).then_some(plan)
+            can_run(&plan).then_some(plan)
         })
     }
 }

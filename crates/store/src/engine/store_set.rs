@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::contents::{Contents, TableTotals};
 use super::damage::DamageState;
 use super::files::FileRegistry;
-use super::merge_worker::RunningMerges;
+use super::merge_worker::{FailedMerges, RunningMerges};
 use crate::directory::{File, FileName, MetadataCopy};
 use crate::manifest::{Manifest, ManifestRecord};
 use crate::read::BlockCache;
@@ -43,6 +43,8 @@ pub struct StoreSet {
     pub(super) manifest: Mutex<Manifest>,
     pub(super) files: Mutex<FileRegistry>,
     pub(super) merges: Mutex<RunningMerges>,
+    /// It is locked after `merges`.
+    pub(super) failed_merges: Mutex<FailedMerges>,
     pub(super) damage: Mutex<DamageState>,
     /// The size of the files of unfinished imports.
     pub(super) imported_bytes: AtomicU64,
@@ -147,6 +149,7 @@ impl StoreSet {
             block_cache: BlockCache::new(memory_limits.block_cache_bytes),
             manifest: Mutex::new(manifest),
             merges: Mutex::default(),
+            failed_merges: Mutex::default(),
             damage: Mutex::new(damage),
             imported_bytes: AtomicU64::new(0),
             contents: Mutex::new(Arc::new(contents)),

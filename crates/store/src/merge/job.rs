@@ -34,6 +34,13 @@ enum Output {
     },
 }
 
+impl Output {
+    fn get_table(&self) -> &Table {
+        let (Self::Replacement { table, .. } | Self::Delta { table, .. } | Self::Base { table, .. }) = self;
+        table
+    }
+}
+
 /// The durable outputs of a merge.
 #[derive(Clone, Debug)]
 pub struct MergeResult {
@@ -75,9 +82,7 @@ impl MergeResult {
 
     /// Returns the tables that the merge has written.
     pub fn iterate_outputs(&self) -> impl Iterator<Item = &Table> {
-        self.outputs.iter().map(|output| match output {
-            Output::Replacement { table, .. } | Output::Delta { table, .. } | Output::Base { table, .. } => table,
-        })
+        self.outputs.iter().map(Output::get_table)
     }
 }
 
@@ -231,6 +236,14 @@ impl MergeJob {
             input_numbers: mem::take(&mut self.input_numbers),
             outputs: mem::take(&mut self.outputs),
         }))
+    }
+
+    /// Returns the size of the files that it has written so far.
+    pub fn sum_output_bytes(&self) -> u64 {
+        let part = self.current_part.as_ref().map(|(_, part)| part);
+        let outputs = self.outputs.iter().chain(part.into_iter().flat_map(|part| &part.outputs));
+        let unfinished_bytes = part.and_then(|part| part.writer.as_ref()).map_or(0, TableWriter::estimate_file_bytes);
+        outputs.map(|output| output.get_table().get_size_bytes()).sum::<u64>() + unfinished_bytes
     }
 
     fn start_part(&mut self) -> Option<(MergingCursor, PartWriter)> {

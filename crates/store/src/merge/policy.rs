@@ -128,6 +128,7 @@ fn measure_delta_share<'a>(slices: impl IntoIterator<Item = &'a Slice>, config: 
     delta_bytes as f64 / base_bytes.max(config.min_delta_bytes) as f64
 }
 
+#[derive(Clone)]
 enum MergeKind {
     /// Removes the tables that range deletions hide.
     CoveredTables(BTreeSet<u64>),
@@ -157,12 +158,23 @@ struct Policy<'a> {
     conditions: MergeConditions,
     config: &'a StoreConfig,
     base_options: BaseOptions,
+    is_excluded: &'a dyn Fn(&MergePlan) -> bool,
+}
+
+/// The size of a merge's output that must fit in the free space.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutputSize {
+    Maximum,
+    /// Deletions must also free a volume that has no space for the values that they delete.
+    Estimate,
 }
 
 /// Returns the most urgent merge among `stores` that fits in the free space. A store that `is_busy` gets none.
+/// One that fits only by its estimate is chosen if no other is sure to fit.
 pub fn choose_merge<'a>(
     stores: impl Iterator<Item = (u64, &'a StoreLayout)> + Clone,
     is_busy: &dyn Fn(u64) -> bool,
+    is_excluded: &dyn Fn(&MergePlan) -> bool,
     conditions: MergeConditions,
     config: &StoreConfig,
 ) -> Option<MergePlan> {
@@ -170,7 +182,7 @@ pub fn choose_merge<'a>(
         max_bytes: conditions.compute_max_base_bytes(config),
         is_compressed: conditions.should_compress(config),
     };
-    let policy = Policy { conditions, config, base_options };
+    let policy = Policy { conditions, config, base_options, is_excluded };
     let shard_share = measure_delta_share(stores.clone().flat_map(|(_, layout)| layout.get_slices()), config);
     let mut candidates = Vec::new();
     let mut shares = Vec::new();
@@ -193,7 +205,8 @@ pub fn choose_merge<'a>(
         }));
     }
     candidates.sort_by(|left, right| right.urgency.total_cmp(&left.urgency));
-    candidates.into_iter().find_map(|candidate| policy.plan_merge(candidate))
+    let find_plan = |size| candidates.iter().find_map(|candidate| policy.plan_merge(candidate, size));
+    find_plan(OutputSize::Maximum).or_else(|| find_plan(OutputSize::Estimate))
 }
 
 impl Policy<'_> {
@@ -281,30 +294,35 @@ impl Policy<'_> {
     }
 
     /// Returns `None` if the merge does not fit.
-    fn plan_merge(&self, Candidate { store, kind, .. }: Candidate<'_>) -> Option<MergePlan> {
-        let (store_number, layout) = store;
-        let plan = match kind {
+    fn plan_merge(&self, candidate: &Candidate<'_>, size: OutputSize) -> Option<MergePlan> {
+        let store @ (store_number, layout) = candidate.store;
+        let plan = match candidate.kind.clone() {
             MergeKind::CoveredTables(table_numbers) => MergePlan::remove_tables(store_number, table_numbers),
             MergeKind::Checkpoints => match self.select_small_checkpoints(layout) {
                 Some(tables) => {
                     MergePlan::new(store_number, IoPurpose::CheckpointMerge, vec![MergePart::replace_tables(tables)])
                 }
-                None => self.plan_distribution(store)?,
+                None => self.plan_distribution(store, size)?,
             },
-            MergeKind::AllCheckpoints => self.plan_distribution(store)?,
+            MergeKind::AllCheckpoints => self.plan_distribution(store, size)?,
             MergeKind::Deltas { slice_index, table_indexes } => {
                 let part = MergePart::replace_tables(&layout.get_slices()[slice_index].tables[table_indexes]);
                 MergePlan::new(store_number, IoPurpose::SliceMerge, vec![part])
             }
             MergeKind::Base { slice_index, purpose } => {
-                MergePlan::merge_base(store, slice_index, purpose, self.base_options)
+                let available_bytes = self.conditions.usage.free_bytes.saturating_sub(self.config.reserved_disk_bytes);
+                MergePlan::merge_base(store, slice_index, purpose, self.base_options, available_bytes)
             }
         };
-        self.has_space(&plan).then_some(plan)
+        self.can_run(&plan, size).then_some(plan)
     }
 
-    fn has_space(&self, plan: &MergePlan) -> bool {
-        plan.estimate_output_bytes() <= self.conditions.usage.free_bytes
+    fn can_run(&self, plan: &MergePlan, size: OutputSize) -> bool {
+        let size_bytes = match size {
+            OutputSize::Maximum => plan.compute_max_output_bytes(),
+            OutputSize::Estimate => plan.estimate_output_bytes(),
+        };
+        size_bytes <= plan.compute_output_limit(self.conditions.usage.free_bytes) && !(self.is_excluded)(plan)
     }
 
     /// If the checkpoint tables would give tiny deltas, returns the newest ones, without those that are far larger.
@@ -322,14 +340,19 @@ impl Policy<'_> {
     }
 
     /// Divides as many of the oldest checkpoint tables among the slices as the free space allows.
-    fn plan_distribution(&self, store: (u64, &StoreLayout)) -> Option<MergePlan> {
+    fn plan_distribution(&self, store: (u64, &StoreLayout), size: OutputSize) -> Option<MergePlan> {
         let table_count = store.1.get_checkpoint_tables().len();
-        let max_rewrite_bytes = |delta_bytes: u64| (MAX_BASE_MULTIPLE * delta_bytes).max(self.config.min_delta_bytes);
-        let preferred_plan =
-            MergePlan::distribute_checkpoints(store, table_count, self.base_options, max_rewrite_bytes);
+        let get_base_bytes =
+            |bases: &MergePart| if size == OutputSize::Maximum { bases.max_data_bytes } else { bases.data_bytes };
+        let is_cheap = |bases: &MergePart, delta_bytes: u64| {
+            get_base_bytes(bases) <= (MAX_BASE_MULTIPLE * delta_bytes).max(self.config.min_delta_bytes)
+        };
+        let preferred_plan = MergePlan::distribute_checkpoints(store, table_count, self.base_options, is_cheap);
         let smaller_plans = (1..=table_count).rev().map(|table_count| {
-            MergePlan::distribute_checkpoints(store, table_count, self.base_options, |delta_bytes| delta_bytes)
+            MergePlan::distribute_checkpoints(store, table_count, self.base_options, |bases, delta_bytes| {
+                get_base_bytes(bases) <= delta_bytes
+            })
         });
-        [preferred_plan].into_iter().chain(smaller_plans).find(|plan| self.has_space(plan))
+        [preferred_plan].into_iter().chain(smaller_plans).find(|plan| self.can_run(plan, size))
     }
 }

@@ -8,7 +8,7 @@ use coppicedb_store::memory::MemoryDirectory;
 use coppicedb_store::{MemoryLimits, MergeStep, Scheduler, StoreConfig, StoreEngine, StoreSet};
 
 /// The test runs the merges itself.
-struct ManualScheduler;
+pub struct ManualScheduler;
 
 impl Scheduler for ManualScheduler {
     fn wake_workers(&self) {}

@@ -7,3 +7,4 @@ mod damage;
 mod files;
 mod harness;
 mod model;
+mod space;

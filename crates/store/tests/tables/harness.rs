@@ -141,7 +141,7 @@ impl TestStore {
     }
 
     pub fn choose_merge(&self) -> Option<MergePlan> {
-        choose_merge([(0, &self.layout)].into_iter(), &|_| false, self.conditions, &self.config)
+        choose_merge([(0, &self.layout)].into_iter(), &|_| false, &|_| false, self.conditions, &self.config)
     }
 
     /// Returns whether the job has finished.
