@@ -12,13 +12,16 @@ use coppicedb_store::manifest::{Manifest, ManifestRecord};
 use coppicedb_store::{Directory, StoreError};
 use serde::{Deserialize, Serialize};
 
+use crate::ConversionConfig;
 use crate::base::{BaseWriter, create_writer, locate_key};
-use crate::directories::{Plan, finish_conversion, get_old_store_directory, sync_exchange};
+use crate::directories::{
+    KEPT_DIRECTORY_NAME, Plan, finish_conversion, get_acceptance_path, get_old_store_directory, remove_kept_log,
+    sync_exchange,
+};
 use crate::losses::Losses;
 use crate::old::block::EncodedKey;
-use crate::old::{OldEntries, Value};
+use crate::old::{DamageLimit, OldEntries, Value};
 use crate::release::release_part;
-use crate::{ConversionConfig, Retention};
 
 /// Starts the progress in a manifest. Checkpoint metadata starts with its format version instead.
 const PROGRESS_PREFIX: [u8; 4] = [0xff; 4];
@@ -37,6 +40,7 @@ pub struct Conversion {
     directory: Arc<dyn Directory>,
     config: ConversionConfig,
     plan: Plan,
+    is_old_store_kept: bool,
     manifest: Manifest,
     record: ManifestRecord,
     /// `None` once the manifest is complete.
@@ -70,7 +74,10 @@ fn describe_error(data_directory: &Path, error: impl Into<StepError>) -> OpenErr
         StepError::New(error) => error.to_string(),
     };
     let directory = data_directory.display();
-    OpenError::Io(format!("cannot convert data_directory={directory}, which the next start continues: {cause}"))
+    OpenError::Io(format!(
+        "cannot convert data_directory={directory}: {cause}; the next start continues, so do not delete \
+         {KEPT_DIRECTORY_NAME}, which has the only copy of the unconverted keys"
+    ))
 }
 
 impl Conversion {
@@ -93,8 +100,19 @@ impl Conversion {
         };
         manifest.sync_copies(&*directory).map_err(|error| describe_error(data_directory, error))?;
         let next_key = progress.as_ref().map_or(&[][..], |progress| &progress.next_key);
-        let conversion = Self {
-            entries: OldEntries::new(&get_old_store_directory(data_directory), &plan.store.tables, next_key),
+        let acceptance_path = get_acceptance_path(data_directory);
+        let damage_limit =
+            (!acceptance_path.exists()).then(|| DamageLimit { accepted_damage: plan.damage.clone(), acceptance_path });
+        let mut conversion = Self {
+            entries: OldEntries::new(
+                &get_old_store_directory(data_directory),
+                &plan.store.tables,
+                next_key,
+                damage_limit,
+            ),
+            is_old_store_kept: plan
+                .is_old_store_kept(data_directory)
+                .map_err(|error| describe_error(data_directory, error))?,
             data_directory: data_directory.to_owned(),
             directory,
             config,
@@ -105,7 +123,45 @@ impl Conversion {
             next_entry: None,
         };
         conversion.remove_unlisted_tables().map_err(|error| describe_error(data_directory, error))?;
+        conversion.release_earlier_steps().map_err(|error| describe_error(data_directory, error))?;
         Ok(conversion)
+    }
+
+    /// Frees what the committed steps have converted, since the next one can need that space.
+    fn release_earlier_steps(&mut self) -> io::Result<()> {
+        let next_key = self.progress.as_ref().map(|progress| progress.next_key.clone());
+        let Some(next_key) = next_key.filter(|key| !key.is_empty()) else { return Ok(()) };
+        self.next_entry = self.entries.read_entry()?;
+        self.record_damage()?;
+        // After newly accepted damage, the reader can have passed tables that the next start would need again.
+        let is_at_next_key = self.next_entry.as_ref().is_some_and(|(key, _)| **key == *next_key);
+        if is_at_next_key { self.release_parts(&next_key) } else { Ok(()) }
+    }
+
+    /// Adds the damage that the operator has accepted to the plan, so that no later start frees its tables.
+    fn record_damage(&mut self) -> io::Result<()> {
+        let has_grown = self.entries.collect_damage(&mut self.plan.damage);
+        if has_grown { self.plan.replace_file(&self.data_directory) } else { Ok(()) }
+    }
+
+    /// `next_key` is that of a durable manifest, and the last one that was read.
+    fn release_parts(&mut self, next_key: &[u8]) -> io::Result<()> {
+        if self.is_old_store_kept {
+            return Ok(());
+        }
+        let old_directory = get_old_store_directory(&self.data_directory);
+        let parts = self.entries.take_released_parts(next_key).into_iter();
+        let mut intact_parts = parts.filter(|(table, _)| !self.plan.damage.has_table(table.number));
+        intact_parts.try_for_each(|(table, part)| release_part(&old_directory, &table, part))
+    }
+
+    /// Continues from the last commit, and frees the old store.
+    fn stop_keeping_old_store(&mut self) -> Result<(), OpenError> {
+        let data_directory = &self.data_directory;
+        tracing::warn!(data_directory = %data_directory.display(), "the volume is full, so the old store is not kept");
+        remove_kept_log(data_directory).map_err(|error| describe_error(data_directory, error))?;
+        *self = Self::open(data_directory, Arc::clone(&self.directory), self.config.clone())?;
+        Ok(())
     }
 
     /// Removes the files of a step that was not committed.
@@ -130,23 +186,22 @@ impl Conversion {
             Some(progress) => self.convert_entries(progress).map(|()| false),
             None => finish_conversion(&self.data_directory, &self.plan).map(|()| true).map_err(StepError::Old),
         };
+        if self.is_old_store_kept && matches!(result, Err(StepError::New(StoreError::NoSpace(_)))) {
+            return self.stop_keeping_old_store().map(|()| false);
+        }
         result.map_err(|error| describe_error(&self.data_directory, error))
     }
 
     fn convert_entries(&mut self, mut progress: Progress) -> Result<(), StepError> {
         self.write_bases(&mut progress)?;
+        self.record_damage()?;
         self.entries.take_lost_ranges().iter().for_each(|range| progress.losses.add_range(range));
         let Some((next_key, _)) = &self.next_entry else { return self.commit_store(progress) };
         progress.next_key = next_key.to_vec();
         let metadata = postcard::to_extend(&progress, PROGRESS_PREFIX.to_vec());
         self.record.metadata = Some(metadata.expect("the progress has no type that postcard refuses").into());
         self.commit_record()?;
-        if self.plan.retention == Retention::Release {
-            let old_directory = get_old_store_directory(&self.data_directory);
-            for (table, part) in self.entries.take_released_parts(&progress.next_key) {
-                release_part(&old_directory, &table, part)?;
-            }
-        }
+        self.release_parts(&progress.next_key)?;
         self.progress = Some(progress);
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::ConversionConfig;
 use crate::base::locate_key;
 use crate::directories::{LOCK_FILE_NAME, LOG_DIRECTORY_NAME, SPARE_SUFFIX, STORE_DIRECTORY_NAME};
 use crate::old::block::EncodedKey;
-use crate::old::{CheckpointCopies, OldEntries, OldStore, ReleasedBytes, Value, list_names};
+use crate::old::{CheckpointCopies, OldDamage, OldEntries, OldStore, ReleasedBytes, Value, list_names};
 use crate::release::{can_punch_holes, measure_exclusive_bytes, measure_part};
 
 /// What an entry takes in both files beside its key and value: its lengths, and its bits in two copies of the filter.
@@ -28,9 +28,9 @@ const GROWTH_DIVISOR: u64 = 3;
 /// What happens to the old store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retention {
-    /// It stays unchanged in [`crate::KEPT_DIRECTORY_NAME`], with a copy of the log.
+    /// It stays unchanged in [`crate::KEPT_DIRECTORY_NAME`], with a copy of the log, unless the volume fills.
     Keep,
-    /// Each step frees what it has converted.
+    /// Each step frees what it has converted, except of tables with damage.
     Release,
 }
 
@@ -38,6 +38,7 @@ pub enum Retention {
 #[derive(Clone, Debug)]
 pub struct Inspection {
     pub(crate) store: OldStore,
+    pub(crate) damage: OldDamage,
     /// The number of keys that have a value.
     pub entry_count: u64,
     /// The size of the new store, at most.
@@ -58,11 +59,26 @@ pub fn inspect_store(
     copies: &CheckpointCopies,
     config: &ConversionConfig,
 ) -> Result<Inspection, OpenError> {
-    let store = OldStore::open(&data_directory.join(STORE_DIRECTORY_NAME), copies)?;
-    measure_store(data_directory, store, config).map_err(|error| {
+    let describe_error = |error| {
         let directory = data_directory.display();
         OpenError::Io(format!("cannot convert data_directory={directory}, which is unchanged: {error}"))
-    })
+    };
+    let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
+    check_links(&store_directory).map_err(describe_error)?;
+    let store = OldStore::open(&store_directory, copies)?;
+    measure_store(data_directory, store, config).map_err(describe_error)
+}
+
+/// The conversion moves `store_directory` one level down, and writes the new store to the volume of its parent.
+fn check_links(store_directory: &Path) -> io::Result<()> {
+    let paths = list_names(store_directory)?.into_iter().map(|name| store_directory.join(name));
+    let relative_links = paths.filter(|path| path.read_link().is_ok_and(|target| target.is_relative()));
+    let store_link = store_directory.is_symlink().then(|| store_directory.to_owned());
+    let Some(path) = store_link.into_iter().chain(relative_links).next() else { return Ok(()) };
+    Err(io::Error::other(format!(
+        "path={} is a symbolic link; replace it with its target, or move the whole data directory to that volume",
+        path.display()
+    )))
 }
 
 fn sum_file_bytes(directory: &Path, suffix: &str, measure: fn(&Path) -> io::Result<u64>) -> io::Result<u64> {
@@ -72,7 +88,7 @@ fn sum_file_bytes(directory: &Path, suffix: &str, measure: fn(&Path) -> io::Resu
 fn measure_store(data_directory: &Path, store: OldStore, config: &ConversionConfig) -> io::Result<Inspection> {
     let directory = data_directory.join(STORE_DIRECTORY_NAME);
     let can_punch_holes = can_punch_holes(&data_directory.join(LOCK_FILE_NAME))?;
-    let mut entries = OldEntries::new(&directory, &store.tables, &[]);
+    let mut entries = OldEntries::new(&directory, &store.tables, &[], None);
     let mut inspection = Inspection {
         entry_count: 0,
         new_bytes: FIXED_BYTES + 4 * store.metadata.as_ref().map_or(0, |metadata| 2 * metadata.len() as u64),
@@ -80,23 +96,25 @@ fn measure_store(data_directory: &Path, store: OldStore, config: &ConversionConf
         log_bytes: sum_file_bytes(&data_directory.join(LOG_DIRECTORY_NAME), "", |path| Ok(path.metadata()?.len()))?,
         spare_bytes: sum_file_bytes(&directory, SPARE_SUFFIX, measure_exclusive_bytes)?,
         store,
+        damage: OldDamage::default(),
     };
-    let mut freed_bytes_by_table = BTreeMap::new();
+    // For each step, the size of the new store, and the space that it then frees of each table in total.
+    let mut steps = Vec::new();
     let (mut step_bytes, mut max_step_bytes) = (0, 0);
     let mut previous_key = EncodedKey::new();
     loop {
         let entry = entries.read_entry()?;
         if entry.is_none() || step_bytes >= config.step_bytes {
             inspection.new_bytes += step_bytes + TABLE_OVERHEAD_BYTES;
-            let used_bytes = inspection.new_bytes.saturating_sub(freed_bytes_by_table.values().sum());
-            inspection.peak_bytes = inspection.peak_bytes.max(used_bytes);
             max_step_bytes = std::mem::take(&mut step_bytes).max(max_step_bytes);
-            let Some((key, _)) = &entry else { break };
-            for (table, part) in entries.take_released_parts(key) {
+            let mut freed_sizes = Vec::new();
+            for (table, part) in entry.iter().flat_map(|(key, _)| entries.take_released_parts(key)) {
                 if can_punch_holes || part == ReleasedBytes::All {
-                    freed_bytes_by_table.insert(table.number, measure_part(&directory, &table, part)?);
+                    freed_sizes.push((table.number, measure_part(&directory, &table, part)?));
                 }
             }
+            steps.push((inspection.new_bytes, freed_sizes));
+            entries.collect_damage(&mut inspection.damage);
         }
         let Some((key, value)) = entry else { break };
         locate_key(&key)?;
@@ -112,6 +130,15 @@ fn measure_store(data_directory: &Path, store: OldStore, config: &ConversionConf
             entry_bytes + entry_bytes / BLOCK_OVERHEAD_DIVISOR + (4.0 * block_share * key.len() as f64) as u64;
         inspection.new_bytes += if shared_bytes < size_of::<u64>() { TABLE_OVERHEAD_BYTES } else { 0 };
         previous_key = key;
+    }
+    let (mut freed_bytes, mut freed_bytes_by_table) = (0, BTreeMap::new());
+    for (new_bytes, freed_sizes) in steps {
+        inspection.peak_bytes = inspection.peak_bytes.max(new_bytes.saturating_sub(freed_bytes));
+        for (number, size_bytes) in freed_sizes.into_iter().filter(|(number, _)| !inspection.damage.has_table(*number))
+        {
+            freed_bytes += size_bytes;
+            freed_bytes -= freed_bytes_by_table.insert(number, size_bytes).unwrap_or(0);
+        }
     }
     // The steps of the conversion end at other keys than these.
     inspection.peak_bytes = inspection.new_bytes.min(inspection.peak_bytes + max_step_bytes);

@@ -6,7 +6,8 @@
 //! 4. A [`Conversion`] copies the entries in steps. A crash resumes after the last committed step.
 //!
 //! Invariant: a byte of the old store is freed only after its entries were read back from new tables that a durable
-//! manifest lists. A key that the old store has lost is reported as damaged by the new one.
+//! manifest lists. A key that the old store has lost is reported as damaged by the new one, and the table that has
+//! lost it is not freed. Damage that the inspection did not find stops the conversion, until the operator accepts it.
 
 mod base;
 mod conversion;

@@ -27,7 +27,7 @@ pub(crate) fn compute_start_reserve_bytes(total_bytes: u64) -> u64 {
 }
 
 /// Returns whether the error text `message` reports a full volume or an exhausted quota.
-fn is_no_space(message: &str) -> bool {
+pub(crate) fn is_no_space(message: &str) -> bool {
     message.contains("No space left on device") || message.contains("Disk quota exceeded")
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
 
-use coppicedb_converter::{StoreState, detect_state};
+use coppicedb_converter::{ConversionConfig, StoreState, detect_state, inspect_store};
 use coppicedb_disk::{KEPT_DIRECTORY_NAME, TableIo, convert_stores, create_overlay, open_disk};
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_storage::{Engine, OpenError, SpaceId, WriteBuffer};
@@ -158,4 +158,48 @@ fn test_conversion_of_an_overlay_changes_no_file_of_its_source() {
     let _lock = create_overlay(source.path(), overlay.path()).unwrap();
     check_contents(&*open_engine(overlay.path()).unwrap(), source.path());
     assert!(read_files(source.path()) == expected_files && !overlay.path().join(KEPT_DIRECTORY_NAME).exists());
+}
+
+#[test]
+fn test_blocks_that_a_reflink_copy_shares_are_not_expected_to_become_free() {
+    const FIEMAP_EXTENT_LAST_AND_SHARED: u64 = 0x2001;
+    let directory = extract_store("aged");
+    let config = ConversionConfig { step_bytes: 1 << 20, ..ConversionConfig::default() };
+    let inspect_directory = || inspect_store(directory.path(), &Default::default(), &config).unwrap();
+    let inspection = inspect_directory();
+    assert!(inspection.peak_bytes < inspection.new_bytes / 2, "inspection={inspection:?}");
+    let report_shared_extent = |call: &interception::Call| {
+        // SAFETY: the calling thread is blocked, and has passed a `struct fiemap` with at least one extent.
+        let words = unsafe { std::slice::from_raw_parts_mut(call.arguments[2] as *mut u64, 11) };
+        words[2] = 1 << 32;
+        words[4..].copy_from_slice(&[
+            0,
+            0,
+            call.path.metadata().unwrap().len(),
+            0,
+            0,
+            FIEMAP_EXTENT_LAST_AND_SHARED,
+            0,
+        ]);
+        Some(0)
+    };
+    interception::intercept_calls(libc::SYS_ioctl, report_shared_extent, || {
+        let inspection = inspect_directory();
+        assert_eq!(inspection.peak_bytes, inspection.new_bytes);
+    });
+}
+
+#[test]
+fn test_conversion_waits_for_space_that_another_one_is_about_to_free() {
+    let directory = extract_store("small");
+    let mut failure_indexes = 0..3;
+    let refuse_write = move |call: &interception::Call| {
+        let is_table = call.path.extension().is_some_and(|extension| extension == "table");
+        (is_table && failure_indexes.next().is_some()).then_some(-libc::ENOSPC as i64)
+    };
+    interception::intercept_calls(libc::SYS_pwrite64, refuse_write, || {
+        convert_stores(&[directory.path().to_owned()], BUDGET_BYTES).unwrap();
+    });
+    check_contents(&*open_engine(directory.path()).unwrap(), directory.path());
+    assert!(!directory.path().join(KEPT_DIRECTORY_NAME).exists());
 }

@@ -7,10 +7,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::block::{BlockHandle, DELETION_TYPE, EncodedKey, VALUE_TYPE, visit_entries};
+use super::damage::{DamageLimit, UnreadablePart};
 use super::file::OldFile;
 use super::metadata_file::MetadataFile;
 use super::tail::{RangeDeletion, Tail, read_tail, split_internal_key};
@@ -53,11 +55,19 @@ pub(super) struct OldCursor {
     totals: Option<(u64, u64)>,
     /// The ranges whose keys are unknown. The owner takes them.
     pub lost_ranges: Vec<Range<Vec<u8>>>,
+    /// The causes of all lost keys and ranges. The owner takes them.
+    pub unreadable_parts: Vec<UnreadablePart>,
+    damage_limit: Option<Arc<DamageLimit>>,
 }
 
 impl OldCursor {
     /// Returns a cursor at the first entry at or above `start`.
-    pub fn open(directory: &Path, table: &OldTable, start: &[u8]) -> io::Result<Self> {
+    pub fn open(
+        directory: &Path,
+        table: &OldTable,
+        start: &[u8],
+        damage_limit: Option<Arc<DamageLimit>>,
+    ) -> io::Result<Self> {
         let file = OldFile::open(table.get_path(directory))?;
         let mut tail = read_tail(directory, table, &file).map_err(|error| name_file(directory, table, &error))?;
         let next_block_index = tail.as_ref().map_or(0, |tail| find_block_index(tail, start));
@@ -75,8 +85,11 @@ impl OldCursor {
             current_deletions: Vec::new(),
             totals: (next_block_index == 0).then_some((0, 0)),
             lost_ranges: Vec::new(),
+            unreadable_parts: Vec::new(),
+            damage_limit,
         };
         if cursor.tail.is_none() {
+            cursor.record_damage(UnreadablePart { offsets: 0..u64::MAX, has_key_list: false })?;
             cursor.lost_ranges.push(cursor.start.clone()..table.range.end.clone());
         }
         cursor.read_entries()?;
@@ -180,7 +193,10 @@ impl OldCursor {
             self.metadata_file = Some(MetadataFile::open(self.table.get_metadata_path(&self.directory))?);
         }
         let metadata_file = self.metadata_file.as_mut().expect("it was opened");
-        if let Some(keys) = metadata_file.read_block_keys(handle.offset, checksum_context)? {
+        let keys = metadata_file.read_block_keys(handle.offset, checksum_context)?;
+        let offsets = handle.offset..handle.get_end_offset();
+        self.record_damage(UnreadablePart { offsets, has_key_list: keys.is_some() })?;
+        if let Some(keys) = keys {
             let keys = keys.into_iter().filter(|key| **key >= *self.start);
             self.entries.extend(keys.map(|key| Entry { key, sequence: u64::MAX, value: Value::Lost }));
             return Ok(());
@@ -189,6 +205,14 @@ impl OldCursor {
         let start = index.iter().nth_back(1).map_or(&self.start, |entry| (&entry.separator).max(&self.start));
         let end = [&index[self.next_block_index].separator[..], &[0]].concat();
         self.lost_ranges.push(start.clone()..end.min(self.table.range.end.clone()));
+        Ok(())
+    }
+
+    fn record_damage(&mut self, part: UnreadablePart) -> io::Result<()> {
+        if let Some(limit) = &self.damage_limit {
+            limit.check_part(self.table.number, &part).map_err(|error| self.describe_error(error.to_string()))?;
+        }
+        self.unreadable_parts.push(part);
         Ok(())
     }
 

@@ -7,9 +7,11 @@
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use super::block::EncodedKey;
 use super::cursor::{OldCursor, Value};
+use super::damage::{DamageLimit, OldDamage, UnreadablePart};
 use super::{END_KEY, OldTable};
 
 /// How much of a table file the keys that were not passed yet can do without.
@@ -29,11 +31,14 @@ pub(crate) struct OldEntries {
     cursors: Vec<(usize, OldCursor)>,
     passed_tables: Vec<OldTable>,
     lost_ranges: Vec<Range<Vec<u8>>>,
+    /// Those of the closed cursors, with their table numbers.
+    unreadable_parts: Vec<(u64, Vec<UnreadablePart>)>,
+    damage_limit: Option<Arc<DamageLimit>>,
 }
 
 impl OldEntries {
     /// Reads the keys at or above `start`. `tables` are in the order of [`super::OldStore::tables`].
-    pub fn new(directory: &Path, tables: &[OldTable], start: &[u8]) -> Self {
+    pub fn new(directory: &Path, tables: &[OldTable], start: &[u8], damage_limit: Option<DamageLimit>) -> Self {
         let (passed_tables, mut unopened_tables): (Vec<_>, Vec<_>) =
             tables.iter().cloned().enumerate().partition(|(_, table)| *table.range.end <= *start);
         unopened_tables.sort_by(|(_, left), (_, right)| right.range.start.cmp(&left.range.start));
@@ -44,6 +49,8 @@ impl OldEntries {
             cursors: Vec::new(),
             passed_tables: passed_tables.into_iter().map(|(_, table)| table).collect(),
             lost_ranges: Vec::new(),
+            unreadable_parts: Vec::new(),
+            damage_limit: damage_limit.map(Arc::new),
         }
     }
 
@@ -85,7 +92,8 @@ impl OldEntries {
                 return Ok(next.map(|(_, index)| index));
             };
             let index = self.cursors.partition_point(|(other, _)| *other < position);
-            self.cursors.insert(index, (position, OldCursor::open(&self.directory, &table, &self.start)?));
+            let cursor = OldCursor::open(&self.directory, &table, &self.start, self.damage_limit.clone())?;
+            self.cursors.insert(index, (position, cursor));
         }
     }
 
@@ -96,6 +104,7 @@ impl OldEntries {
         };
         for (_, mut cursor) in self.cursors.extract_if(.., is_passed) {
             self.lost_ranges.append(&mut cursor.lost_ranges);
+            self.unreadable_parts.push((cursor.table.number, cursor.unreadable_parts));
             self.passed_tables.push(cursor.table);
         }
     }
@@ -105,6 +114,17 @@ impl OldEntries {
     pub fn take_lost_ranges(&mut self) -> Vec<Range<Vec<u8>>> {
         self.cursors.iter_mut().for_each(|(_, cursor)| self.lost_ranges.append(&mut cursor.lost_ranges));
         std::mem::take(&mut self.lost_ranges)
+    }
+
+    /// Adds the parts that were found unreadable since the last call to `damage`. Returns whether it lacked any.
+    pub fn collect_damage(&mut self, damage: &mut OldDamage) -> bool {
+        let cursors = self.cursors.iter_mut().map(|(_, cursor)| cursor);
+        let open_parts = cursors.map(|cursor| (cursor.table.number, std::mem::take(&mut cursor.unreadable_parts)));
+        let mut has_grown = false;
+        for (table_number, parts) in self.unreadable_parts.drain(..).chain(open_parts) {
+            parts.into_iter().for_each(|part| has_grown |= damage.add_part(table_number, part));
+        }
+        has_grown
     }
 
     /// Returns what no reader from `key` on needs. `key` is the last one that was returned. A table is returned as

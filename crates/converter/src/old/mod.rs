@@ -5,6 +5,7 @@
 
 pub mod block;
 mod cursor;
+mod damage;
 mod file;
 pub mod footer;
 mod hash;
@@ -15,6 +16,7 @@ mod store;
 mod tail;
 
 pub(crate) use cursor::Value;
+pub(crate) use damage::{DamageLimit, OldDamage};
 pub(crate) use file::list_names;
 use hash::compute_hash;
 pub(crate) use manifest::OldTable;

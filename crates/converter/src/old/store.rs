@@ -168,7 +168,7 @@ fn find_metadata(
 fn read_stored_metadata(directory: &Path, tables: &[OldTable]) -> io::Result<(Value, Option<u64>)> {
     let key = METADATA_KEY.to_vec();
     for table in tables.iter().filter(|table| table.range.contains(&key)) {
-        let cursor = OldCursor::open(directory, table, &key)?;
+        let cursor = OldCursor::open(directory, table, &key, None)?;
         let checksum = cursor.tail.as_ref().and_then(|tail| tail.metadata_checksum);
         if cursor.lost_ranges.iter().any(|range| range.contains(&key)) {
             return Ok((Value::Lost, checksum));

@@ -1,6 +1,7 @@
 //! Conversions of old stores with damaged blocks, tails, files and manifests.
 
 use std::fs;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 
 use coppicedb_converter::Retention;
@@ -114,14 +115,89 @@ fn test_lost_keys_beyond_their_limit_are_reported_as_ranges() {
 }
 
 #[test]
-fn test_damage_after_the_first_step_is_reported() {
+fn test_damage_after_the_inspection_stops_the_conversion_and_loses_nothing_if_it_is_transient() {
+    let (files, contents) = load_fixture("small");
+    let path = list_paths(&files, "sst").into_iter().max_by_key(|path| files[path].len()).unwrap();
+    let damaged_files = flip_bit(&files, &path, find_data_end(&files[&path]) - 1);
+    for retention in [Retention::Release, Retention::Keep] {
+        let shard = Shard::new(&files, 0);
+        shard.open_conversion(retention).unwrap();
+        let kept_path = shard.get_kept_path().join(&path);
+        // The last block is written in place, because the conversion frees the start of the file.
+        let offset = find_data_end(&files[&path]) - 1;
+        let write_byte = |files: &Files| {
+            let file = fs::File::options().write(true).open(&kept_path).unwrap();
+            file.write_all_at(&[files[&path][offset as usize]], offset).unwrap();
+        };
+        write_byte(&damaged_files);
+        for _ in 0..2 {
+            let error = shard.convert_store(retention).unwrap_err();
+            assert!(error.to_string().contains("the inspection did not find"), "error={error}");
+        }
+        write_byte(&files);
+        shard.convert_store(retention).unwrap();
+        assert_eq!(shard.check_new_store(&contents), []);
+    }
+}
+
+#[test]
+fn test_conversion_does_not_continue_without_the_old_store() {
+    let (files, contents) = load_fixture("small");
+    let shard = Shard::new(&files, 0);
+    shard.open_conversion(Retention::Keep).unwrap().unwrap().run_step().unwrap();
+    let moved_path = shard.get_path().join("moved");
+    fs::rename(shard.get_kept_path(), &moved_path).unwrap();
+    let error = shard.convert_store(Retention::Keep).unwrap_err();
+    assert!(error.to_string().contains("the only copy"), "error={error}");
+    fs::rename(&moved_path, shard.get_kept_path()).unwrap();
+    shard.convert_store(Retention::Keep).unwrap();
+    assert_eq!(shard.check_new_store(&contents), []);
+}
+
+#[test]
+fn test_table_with_a_damaged_block_is_not_freed() {
+    let (files, contents) = load_fixture("small");
+    let path = list_paths(&files, "sst").into_iter().max_by_key(|path| files[path].len()).unwrap();
+    let files = flip_bit(&files, &path, find_data_end(&files[&path]) / 2);
+    let shard = Shard::new(&files, 0);
+    while let Some(mut conversion) = shard.open_conversion(Retention::Release).unwrap() {
+        conversion.run_step().unwrap();
+    }
+    shard.check_new_store(&contents);
+    let mut expected_files = files;
+    expected_files.retain(|other, _| other.with_extension("sst") == path);
+    assert!(shard.get_kept_path().exists() && read_files(&shard.get_kept_path()) == expected_files);
+}
+
+#[test]
+fn test_link_that_the_move_of_the_old_store_would_break_is_refused_and_nothing_changes() {
+    let (files, _) = load_fixture("small");
+    let table_path = list_paths(&files, "sst").pop().unwrap();
+    for (link_path, target_path) in [(Path::new("store"), "linked"), (&table_path, "../linked")] {
+        let shard = Shard::new(&files, 0);
+        fs::rename(shard.get_path().join(link_path), shard.get_path().join("linked")).unwrap();
+        symlink(target_path, shard.get_path().join(link_path)).unwrap();
+        let expected_files = read_files(shard.get_path());
+        let result = shard.convert_store(Retention::Release);
+        assert!(matches!(&result, Err(OpenError::Io(cause)) if cause.contains("symbolic link")), "result={result:?}");
+        assert!(read_files(shard.get_path()) == expected_files);
+    }
+}
+
+#[test]
+fn test_damage_after_the_first_step_is_reported_once_the_operator_accepts_it() {
     let (files, contents) = load_fixture("small");
     let shard = Shard::new(&files, 0);
     shard.open_conversion(Retention::Release).unwrap().unwrap().run_step().unwrap();
     let path = shard.get_kept_path().join(list_paths(&files, "sst").pop().unwrap());
     [path.with_extension("metadata"), path].iter().for_each(|path| fs::remove_file(path).unwrap());
+    let error = shard.convert_store(Retention::Release).unwrap_err();
+    let acceptance_path = shard.get_path().join("store/accept-loss");
+    assert!(error.to_string().contains(acceptance_path.to_str().unwrap()), "error={error}");
+    fs::write(&acceptance_path, "").unwrap();
     shard.convert_store(Retention::Release).unwrap();
     assert_ne!(shard.check_new_store(&contents), []);
+    assert!(!acceptance_path.exists());
 }
 
 #[test]

@@ -66,3 +66,28 @@ fn test_old_stores_are_kept_if_all_fit_and_too_little_space_is_refused() {
     let error = choose_for(179).unwrap_err();
     assert!(error.to_string().contains("needs free_bytes=200, but the volume has free_bytes=199"), "error={error}");
 }
+
+#[test]
+fn test_conversion_frees_the_kept_store_once_another_program_has_filled_the_volume() {
+    let (files, contents) = load_fixture("aged");
+    for should_restart in [false, true] {
+        let mut shard = Shard::new(&files, 0);
+        shard.config.step_bytes = 1 << 20;
+        let inspection = shard.inspect_store().unwrap();
+        let old_bytes = sum_allocated_bytes(&shard.get_path().join("store"));
+        let mut conversion = shard.open_conversion(Retention::Keep).unwrap().unwrap();
+        loop {
+            let freed_bytes = old_bytes - sum_allocated_bytes(&shard.get_kept_path().join("store"));
+            shard.directory.set_capacity(inspection.new_bytes / 2 + freed_bytes);
+            if conversion.run_step().unwrap() {
+                break;
+            } else if should_restart {
+                shard.directory.lose_power();
+                conversion = shard.open_conversion(Retention::Keep).unwrap().unwrap();
+            }
+        }
+        assert!(!shard.get_kept_path().exists());
+        shard.directory.set_capacity(1 << 40);
+        assert_eq!(shard.check_new_store(&contents), []);
+    }
+}

@@ -17,9 +17,12 @@ use super::open_table_directory;
 use crate::file_system::{DirectoryLock, read_volume_usage};
 use crate::metadata_copy::MetadataCopy;
 use crate::overlay::{is_overlay, mark_overlay};
+use crate::start_reserve::is_no_space;
 use crate::{DiskBudget, LOG_DIRECTORY_NAME, STORE_DIRECTORY_NAME, TableIo, lock_directory};
 
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// Other shards and nodes on the volume free their old stores once it is full, so a conversion waits for them.
+const FULL_VOLUME_DELAYS: [Duration; 20] = [Duration::from_millis(500); 20];
 
 /// One shard's data directory, and its lock.
 pub(crate) type Shard<'a> = (&'a Path, &'a Arc<DirectoryLock>);
@@ -110,7 +113,26 @@ fn read_copies(data_directory: &Path) -> Result<CheckpointCopies, OpenError> {
     Ok(CheckpointCopies { current: copy.read_metadata()?, is_update_pending, pending: copy.read_pending_metadata()? })
 }
 
-fn run_conversion((data_directory, lock): Shard<'_>, config: &ConversionConfig) -> Result<(), OpenError> {
+fn run_conversion(shard: Shard<'_>, config: &ConversionConfig) -> Result<(), OpenError> {
+    let mut delays = FULL_VOLUME_DELAYS.into_iter();
+    loop {
+        let mut added_bytes = 0;
+        let result = continue_conversion(shard, config, &mut added_bytes);
+        if added_bytes > 0 {
+            delays = FULL_VOLUME_DELAYS.into_iter();
+        }
+        let is_full = matches!(&result, Err(OpenError::Io(cause)) if is_no_space(cause));
+        let Some(delay) = delays.next().filter(|_| is_full) else { return result };
+        thread::sleep(delay);
+    }
+}
+
+/// Sets `added_bytes` to the size of the tables that it has committed.
+fn continue_conversion(
+    (data_directory, lock): Shard<'_>,
+    config: &ConversionConfig,
+    added_bytes: &mut u64,
+) -> Result<(), OpenError> {
     if detect_state(data_directory).map_err(describe_error(data_directory))? != StoreState::Converting {
         return Ok(());
     }
@@ -119,10 +141,12 @@ fn run_conversion((data_directory, lock): Shard<'_>, config: &ConversionConfig) 
     let directory = Arc::new(directory.map_err(describe_error(data_directory))?);
     let mut conversion = Conversion::open(data_directory, directory, config.clone())?;
     let mut logged_at = Instant::now();
+    let initial_bytes = conversion.sum_converted_bytes();
     while !conversion.run_step()? {
+        let converted_bytes = conversion.sum_converted_bytes();
+        *added_bytes = converted_bytes - initial_bytes;
         if logged_at.elapsed() >= PROGRESS_LOG_INTERVAL {
             logged_at = Instant::now();
-            let converted_bytes = conversion.sum_converted_bytes();
             tracing::info!(data_directory = %data_directory.display(), converted_bytes, "converting the store");
         }
     }
