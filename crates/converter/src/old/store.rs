@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
-use coppicedb_storage::{OpenError, decode_format_version, is_earlier_checkpoint};
+use coppicedb_storage::{LATEST_FORMAT_VERSION, OpenError, decode_format_version, is_earlier_checkpoint};
 use serde::{Deserialize, Serialize};
 
 use super::cursor::OldCursor;
@@ -53,9 +53,11 @@ impl OldStore {
         let describe_cause = |cause| format!("cannot read store_directory={}: {cause}", directory.display());
         let store = find_store(directory, copies).map_err(|error| OpenError::Io(describe_cause(error.to_string())))?;
         let store = store.map_err(|cause| OpenError::Damaged(describe_cause(cause)))?;
+        // A native store that has lost its directory of tables looks like an old one without any table.
+        let supported_version = if store.is_lost { LATEST_FORMAT_VERSION } else { LAST_FORMAT_VERSION };
         match store.metadata.as_deref().and_then(decode_format_version) {
-            Some(format_version) if format_version > LAST_FORMAT_VERSION => {
-                Err(OpenError::NewerFormat { format_version, supported_version: LAST_FORMAT_VERSION })
+            Some(format_version) if format_version > supported_version => {
+                Err(OpenError::NewerFormat { format_version, supported_version })
             }
             _ => Ok(store),
         }

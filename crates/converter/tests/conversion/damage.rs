@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use coppicedb_converter::Retention;
 use coppicedb_converter::old::block::{BlockHandle, TRAILER_BYTES};
 use coppicedb_converter::old::footer::{Footer, INDEX_BLOCK_NAME, PROPERTIES_BLOCK_NAME, decode_handles};
-use coppicedb_storage::{DamagedRange, OpenError};
+use coppicedb_storage::{DamagedRange, LATEST_FORMAT_VERSION, OpenError};
 
 use crate::harness::{Contents, Files, Shard, list_paths, load_fixture, read_files};
 
@@ -281,4 +281,21 @@ fn test_store_that_has_replaced_a_lost_one_stays_lost() {
     let (mut files, contents) = load_fixture("small");
     files.retain(|path, _| path.extension().is_none_or(|extension| extension != "sst"));
     assert_eq!(convert_files(&files, &contents), [DamagedRange::ALL]);
+}
+
+#[test]
+fn test_directory_of_the_latest_format_that_has_lost_its_tables_is_not_refused_as_newer() {
+    let (mut files, contents) = load_fixture("small");
+    files.retain(|path, _| path.extension().is_none_or(|extension| extension != "sst"));
+    let mut shard = Shard::new(&files, 0);
+    let mut metadata = shard.copies.current.take().unwrap().to_vec();
+    for format_version in [LATEST_FORMAT_VERSION + 1, LATEST_FORMAT_VERSION] {
+        metadata[..4].copy_from_slice(&format_version.to_le_bytes());
+        let (data, checksum) = metadata.split_last_chunk_mut().unwrap();
+        *checksum = xxhash_rust::xxh3::xxh3_64(data).to_le_bytes();
+        shard.copies.current = Some(metadata.clone().into());
+        let result = shard.convert_store(Retention::Release);
+        assert_eq!(matches!(result, Err(OpenError::NewerFormat { .. })), format_version > LATEST_FORMAT_VERSION);
+    }
+    assert_eq!(shard.check_new_store(&contents), [DamagedRange::ALL]);
 }
