@@ -87,7 +87,7 @@ def get_gold(record: Record, image_name: str) -> int:
 
 
 def apply_transaction(wallets: Counter[str], records: list[Record]) -> None:
-    """Adds differences, because concurrent `ADD` updates can reach an item in another order than they commit."""
+    """Adds the difference of each record's images to its wallet."""
     for record in records:
         player = record["dynamodb"]["Keys"]["player"]["S"]
         wallets[player] += get_gold(record, "NewImage") - get_gold(record, "OldImage")

@@ -78,12 +78,7 @@ pub(crate) fn inspect_group(
     group: &mut Group,
     request: &InspectionRequest,
 ) -> GroupResponse {
-    // An outdated map can name a table that this group has purged.
-    if context.map.drop_version >= group.state.get_drop_version() {
-        // A later leader that served a root without the feeds of its table would omit their capture.
-        group.feeds.raise_version(context.store, context.map.feeds.version);
-        group.tree.create_roots(context);
-    }
+    group.create_roots(context);
     let map = context.map;
     let is_selected = |record: &LeafRecord| {
         let table_id = TableId::from_key(&record.shape.range.start);

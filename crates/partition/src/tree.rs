@@ -204,33 +204,6 @@ impl Tree {
         generation
     }
 
-    /// Creates the table's root leaf if it belongs here and has never existed. Returns whether it did.
-    pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {
-        if context.map.tables.get(&table_id).is_none_or(|table| table.root_group_id != self.group_id) {
-            return false;
-        }
-        let range = table_id.get_range();
-        if self.leaves.iter_overlapping(&range).next().is_some() || self.get_departure_generation(&range).is_some() {
-            return false;
-        }
-        let shape = LeafShape {
-            range,
-            is_range_leaf: false,
-            usage: Usage::default(),
-            is_usage_estimated: false,
-            is_sequential_end: false,
-        };
-        self.create_leaf(context.store, &[], shape, Traffic::new(context.now));
-        true
-    }
-
-    /// Creates the roots that belong here, so that a table without items has a tree to show.
-    pub(crate) fn create_roots(&mut self, context: &mut LeaderContext<'_>) {
-        for table in context.map.tables.values().filter(|table| !table.is_deleting) {
-            self.create_root(context, table.id);
-        }
-    }
-
     /// Stores the leaves whose usage differs from the stored one, as far as the open batch has room.
     pub(crate) fn save_changed_usage(&mut self, store: &mut dyn GroupStore) {
         for (_, leaf) in self.leaves.iter_mut().filter(|(_, leaf)| leaf.saved_usage != leaf.record.shape.usage) {

@@ -107,6 +107,11 @@ impl Escrow {
         }
     }
 
+    /// Returns an upper bound on how much the holders enlarge the item.
+    pub fn get_growth_bytes(&self) -> usize {
+        self.growth_bytes
+    }
+
     /// Returns whether there is no holder.
     pub fn is_empty(&self) -> bool {
         self.holders.is_empty()

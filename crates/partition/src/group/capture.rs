@@ -60,9 +60,9 @@ impl Group {
         if !(is_archived || captured_table.is_some()) || matches!(change, Change::Keep) {
             return;
         }
-        let iterate_feeds = || map.feeds.iterate_table_feeds(TableId::from_key(key));
+        let feeds = map.feeds.iterate_table_feeds(TableId::from_key(key));
         // A slow clock would otherwise give the change a sequence that only an ended stream shows.
-        if let Some(end_sequence) = iterate_feeds().filter_map(|feed| feed.get_end_sequence()).max() {
+        if let Some(end_sequence) = feeds.filter_map(|feed| feed.get_end_sequence()).max() {
             self.state.raise_high_water(context, end_sequence);
         }
         let sequence = self.state.issue_timestamp(context);
@@ -74,7 +74,7 @@ impl Group {
         }
         if let Some(table) = captured_table {
             let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), cause);
-            for feed in iterate_feeds().filter(|feed| feed.get_end_sequence().is_none()) {
+            for feed in map.feeds.iterate_open_feeds(key) {
                 let writes = feed.derive_writes(&table.key_schema, origin, key, old_item, result);
                 self.feeds.enqueue_writes(context.store, feed.id, sequence, &writes);
             }
@@ -100,8 +100,12 @@ impl Group {
         }
     }
 
-    /// Refuses a write or a prepare of `key` while a feed of its table is too far behind.
+    /// Refuses a write or a prepare of `key` while the feeds of its table are unknown, or one is too far behind.
     pub(crate) fn check_feed_backlog(&self, map: &ClusterMap, key: &[u8]) -> Result<(), GroupError> {
+        // The feed version covers this too, except for a root that release 0.2.0 has created.
+        if TableId::from_key(key) >= map.next_table_id {
+            return Err(GroupError::NotReady);
+        }
         let max_bytes = self.config.max_feed_queue_bytes;
         let Some((feed_id, size_bytes)) = self.feeds.find_backlog(map, key, max_bytes) else { return Ok(()) };
         let overload = Overload::new(Limit::FeedBacklog, Some(self.id), size_bytes, max_bytes);

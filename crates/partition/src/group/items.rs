@@ -104,10 +104,20 @@ impl Group {
     }
 
     /// Returns whether `write` can take effect while its locked item has intents.
-    pub(crate) fn can_share_item(&mut self, store: &mut dyn GroupStore, write: &ItemWrite) -> bool {
+    pub(crate) fn can_share_item(&mut self, context: &mut LeaderContext<'_>, write: &ItemWrite) -> bool {
+        let ItemWrite { key, action, .. } = write;
+        let can_commute = match action.kind {
+            WriteKind::Check => true,
+            // A feed shows the order in which updates apply and each state between them, and an index validates that state.
+            WriteKind::Update(_) => {
+                context.map.feeds.iterate_open_feeds(key).next().is_none()
+                    || !self.intents.locks.has_pending_change(key)
+            }
+            WriteKind::Put(_) | WriteKind::Delete => false,
+        };
         self.config.conflict_rule.shares_commuting_updates
-            && matches!(write.action.kind, WriteKind::Update(_) | WriteKind::Check)
-            && self.intents.can_share_item(&write.key, &write.action, || read_item(store, &write.key))
+            && can_commute
+            && self.intents.can_share_item(key, action, || read_item(context.store, key))
     }
 
     pub(crate) fn create_version(&self, context: &LeaderContext<'_>, dependency_index: LogIndex) -> ReadVersion {

@@ -2,6 +2,8 @@
 
 use super::Group;
 use crate::operations::BlockReason;
+use crate::shape::Traffic;
+use crate::tree::{LeafShape, Usage};
 use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{GroupError, LeaderContext, Route, ScanRequest};
 
@@ -14,6 +16,38 @@ pub(crate) enum Purpose {
 }
 
 impl Group {
+    /// The only creation of a root leaf. It creates that of `table_id` if it belongs here and has never existed, and
+    /// returns whether it did.
+    pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {
+        let range = table_id.get_range();
+        if context.map.tables.get(&table_id).is_none_or(|table| table.root_group_id != self.id)
+            // An outdated map can name a table that this group has purged.
+            || context.map.drop_version < self.state.get_drop_version()
+            || self.tree.leaves.iter_overlapping(&range).next().is_some()
+            || self.tree.get_departure_generation(&range).is_some()
+        {
+            return false;
+        }
+        // A later leader that served the root without the feeds of its table would omit their capture.
+        self.feeds.raise_version(context.store, context.map.feeds.version);
+        let shape = LeafShape {
+            range,
+            is_range_leaf: false,
+            usage: Usage::default(),
+            is_usage_estimated: false,
+            is_sequential_end: false,
+        };
+        self.tree.create_leaf(context.store, &[], shape, Traffic::new(context.now));
+        true
+    }
+
+    /// Creates the roots that belong here, so that a table without items has a tree to show.
+    pub(crate) fn create_roots(&mut self, context: &mut LeaderContext<'_>) {
+        for table in context.map.tables.values().filter(|table| !table.is_deleting) {
+            self.create_root(context, table.id);
+        }
+    }
+
     /// Succeeds if the group owns every key and serves its table.
     pub(crate) fn check_ownership<'k>(
         &mut self,
@@ -31,7 +65,7 @@ impl Group {
             if purpose == Purpose::Access && self.migrations.is_suspended(key) {
                 return Err(BlockReason::Migration);
             }
-            if self.tree.leaves.get(key).is_some() || self.tree.create_root(context, table_id) {
+            if self.tree.leaves.get(key).is_some() || self.create_root(context, table_id) {
                 continue;
             }
             if self.migrations.is_sealed(key) {

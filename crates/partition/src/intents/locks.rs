@@ -6,7 +6,9 @@
 //! the votes is a serial order that respects real time. A put that commits supersedes the earlier ones.
 
 use crate::intents::{IntentRecord, IntentState};
-use coppicedb_model::{CHEAP_EVALUATION_BYTES, Direction, Escrow, Item, Key, KeyRange, WriteAction, preload_memory};
+use coppicedb_model::{
+    CHEAP_EVALUATION_BYTES, Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind, preload_memory,
+};
 use coppicedb_protocol::{AttemptId, MonotonicTime};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -25,6 +27,8 @@ pub(crate) struct Holder {
     ordinal: u64,
     /// The item of a put, unless an earlier leader prepared it. Only in that case can it be read from the store.
     staged_item: Option<Item>,
+    /// Its commit leaves the item as it is.
+    is_check: bool,
     /// Every data key of its transaction is prepared, and the clock has passed their votes.
     is_fully_prepared: bool,
     /// Its coordinator was told that a request waits. If so, that also holds for all earlier holders.
@@ -75,6 +79,7 @@ impl ItemLocks {
                 priority: record.priority,
                 ordinal: self.next_ordinal,
                 staged_item,
+                is_check: matches!(record.state, IntentState::Action(WriteAction { kind: WriteKind::Check, .. })),
                 is_fully_prepared: false,
                 is_awaited: false,
             });
@@ -106,6 +111,19 @@ impl ItemLocks {
 
     pub(crate) fn is_locked(&self, key: &[u8]) -> bool {
         self.locks.contains_key(key)
+    }
+
+    /// Returns whether `key` has an intent whose commit can change the item.
+    pub(crate) fn has_pending_change(&self, key: &Key) -> bool {
+        self.iter_holders(key).any(|holder| !holder.is_check)
+    }
+
+    /// Returns an upper bound on how much the intents that share `key` enlarge the item.
+    pub(crate) fn get_growth_bytes(&self, key: &Key) -> usize {
+        match self.locks.get(key) {
+            Some(ItemLock { sharing: Sharing::Shared(escrow), .. }) => escrow.get_growth_bytes(),
+            _ => 0,
+        }
     }
 
     /// Returns whether `action` commutes with every intent on the locked item `key`, which `read_item` reads.

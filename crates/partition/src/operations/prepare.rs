@@ -12,7 +12,7 @@ use crate::intents::{IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::shape::Access;
 use crate::tree::Usage;
-use coppicedb_model::{Item, Key, WriteAction, WriteFailure, WriteKind};
+use coppicedb_model::{Item, Key, MAX_ITEM_BYTES, WriteAction, WriteFailure, WriteKind};
 use coppicedb_protocol::{
     AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, ItemWrite, Keys, LeaderContext, LeaderOutput,
     LedgerWrite, Limit, MAX_TRANSACTION_BYTES, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
@@ -119,6 +119,10 @@ impl<'a> Preparer<'a> {
             &current_items,
             saved_results,
         )?;
+        let shared_keys = self.find_keys_with_uncertain_size(&prepare.writes, &item_sizes);
+        if !shared_keys.is_empty() {
+            return block_on(shared_keys);
+        }
         reject_oversized_updates(&prepare.writes, &item_sizes, &mut rejections);
         let is_fence = prepare.ledger_write.as_ref().is_some_and(LedgerWrite::is_fence);
         // After a failed read, an item can differ from the one for which its escrow was checked.
@@ -153,6 +157,20 @@ impl<'a> Preparer<'a> {
             Vote::Yes(self.log_intents(context, prepare, &current_items))
         };
         Ok((GroupResponse::Vote(vote), get_durable_barrier(context)))
+    }
+
+    /// Returns the updated items that have intents, if their outcomes can decide [`reject_oversized_updates`].
+    fn find_keys_with_uncertain_size(&self, writes: &[ItemWrite], item_sizes: &[PeakItemSize]) -> Keys {
+        if writes.len() * MAX_ITEM_BYTES <= MAX_TRANSACTION_BYTES {
+            return Keys::new();
+        }
+        let locks = &self.group.intents.locks;
+        let updates = writes.iter().zip(item_sizes).filter(|(write, _)| is_update(write));
+        let max_sizes = updates.clone().map(|(write, size)| size.size_bytes + locks.get_growth_bytes(&write.key));
+        if max_sizes.sum::<usize>() <= MAX_TRANSACTION_BYTES {
+            return Keys::new();
+        }
+        updates.map(|(write, _)| &write.key).filter(|key| locks.has_pending_change(key)).cloned().collect()
     }
 
     /// Refuses instead of waiting, since the attempts that must end first can wait for this one in another group.
@@ -216,7 +234,7 @@ impl<'a> Preparer<'a> {
             WriteKind::Put(_) => {
                 self.group.intents.locks.can_order_put(&write.key, &write.action, || read_item(store, &write.key))
             }
-            _ => self.group.can_share_item(store, write),
+            _ => self.group.can_share_item(context, write),
         }
     }
 

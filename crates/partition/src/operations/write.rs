@@ -79,7 +79,7 @@ impl<'a> Writer<'a> {
         let is_locked = self.group.intents.locks.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
         if self.queues.is_read_locked(key)
-            || (is_locked && (returns_item || !self.group.can_share_item(context.store, write)))
+            || (is_locked && (returns_item || !self.group.can_share_item(context, write)))
         {
             return Err(BlockReason::Items([key.clone()].into()));
         }

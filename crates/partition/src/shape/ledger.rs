@@ -15,7 +15,7 @@ const MAX_SHARE_FACTOR: u128 = 6;
 
 /// Migrates up to half of this group's share of the ledger to another group, if that share is too large.
 pub(super) fn spread_ledger(context: &mut LeaderContext<'_>, group: &mut Group) {
-    group.tree.create_root(context, TableId::LEDGER);
+    group.create_root(context, TableId::LEDGER);
     let ledger_range = TableId::LEDGER.get_range();
     let iterate_ranges = || group.tree.leaves.iter_overlapping(&ledger_range).map(|(range, _)| range);
     let Some(mut range) = iterate_ranges().max_by_key(|range| count_hashes(range)).cloned() else { return };

@@ -61,7 +61,7 @@ fn spread_table(context: &mut LeaderContext<'_>, group: &mut Group, table: &Tabl
     if context.store.is_batch_full() {
         return false;
     }
-    group.tree.create_root(context, table.id);
+    group.create_root(context, table.id);
     let table_range = table.id.get_range();
     let part_count = owners.len() as u128;
     // A hash key cannot be divided by hash, and covers no hashes.

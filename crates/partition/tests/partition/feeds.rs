@@ -37,7 +37,11 @@ pub fn add_index(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-fn add_stream(end: Option<FeedBarrier>) -> Cluster {
+pub fn add_stream(end: Option<FeedBarrier>) -> Cluster {
+    create_streamed_cluster(end, false)
+}
+
+pub fn create_streamed_cluster(end: Option<FeedBarrier>, is_sharded_by_hash_key: bool) -> Cluster {
     let mut cluster = Cluster::new();
     let schema = StreamSchema {
         table_name: "items".into(),
@@ -47,7 +51,7 @@ fn add_stream(end: Option<FeedBarrier>) -> Cluster {
         parent_unix_ms: None,
         view_type: StreamViewType::NewAndOldImages,
         shard_count: 1,
-        is_sharded_by_hash_key: false,
+        is_sharded_by_hash_key,
     };
     add_feed(&mut cluster, FeedSchema::Stream(schema), end);
     cluster
@@ -164,7 +168,10 @@ fn test_late_delivery_does_not_recreate_a_trimmed_record() {
 fn test_later_owner_with_an_older_map_serves_no_write() {
     for is_migrated in [false, true] {
         let (old_map, key) = (Cluster::new().map, create_key("player", 0));
-        let cluster = &mut add_index(Cluster::new());
+        // The creation of a root would log the feed version too.
+        let mut cluster = Cluster::new();
+        cluster.write_item(create_put(&key, 0));
+        let cluster = &mut add_index(cluster);
         cluster.write_item(create_put(&key, 1));
         if is_migrated {
             migrate_key(cluster, &key);
@@ -173,6 +180,40 @@ fn test_later_owner_with_an_older_map_serves_no_write() {
         cluster.fail_over(cluster.find_owner(&key));
         let request_id = cluster.submit_write(create_put(&key, 2));
         assert_eq!(cluster.take_reply(request_id), Some(Err(GroupError::NotReady)), "is_migrated={is_migrated}");
+    }
+}
+
+#[test]
+fn test_successor_without_a_warm_table_in_its_map_serves_no_write() {
+    let mut old_map = Cluster::new().map;
+    old_map.tables.remove(&TABLE);
+    old_map.next_table_id = TABLE;
+    let cluster = &mut add_index(Cluster::new());
+    let table = Arc::make_mut(cluster.map.tables.get_mut(&TABLE).unwrap());
+    table.settings.warm_throughput = Some(WarmThroughput { read_rate: 1, write_rate: 1, is_spreading: true });
+    cluster.advance_time(Duration::from_secs(1));
+    assert!(cluster.call_leader(ROOT, |leader, _| leader.list_owned_ranges().contains(&TABLE.get_range())));
+    cluster.map = old_map;
+    cluster.fail_over(ROOT);
+    // A read is refused only by the feed version.
+    let key = create_key("player", 0);
+    for request_id in [cluster.submit_write(create_put(&key, 1)), cluster.submit_read(&key)] {
+        assert_eq!(cluster.take_reply(request_id), Some(Err(GroupError::NotReady)));
+    }
+}
+
+/// Release 0.2.0 can have logged a root without its feed version.
+#[test]
+fn test_leader_accepts_no_write_for_a_table_that_its_map_lacks() {
+    let (cluster, key) = (&mut Cluster::new(), create_key("player", 0));
+    cluster.write_item(create_put(&key, 1));
+    cluster.map.tables.remove(&TABLE);
+    cluster.map.next_table_id = TABLE;
+    cluster.fail_over(ROOT);
+    let attempt = cluster.issue_attempt_id();
+    for request_id in [cluster.submit_write(create_put(&key, 2)), cluster.submit_prepare(attempt, create_put(&key, 2))]
+    {
+        assert_eq!(cluster.take_reply(request_id), Some(Err(GroupError::NotReady)));
     }
 }
 

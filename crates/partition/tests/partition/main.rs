@@ -26,3 +26,4 @@ mod revocations;
 mod salvage;
 mod shape;
 mod transactions;
+mod write_order;

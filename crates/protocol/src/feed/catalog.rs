@@ -155,6 +155,12 @@ impl FeedCatalog {
         !self.feeds.is_empty() && self.feeds_by_table.contains_key(&TableId::from_key(key))
     }
 
+    /// Returns the feeds that store a change of the item `key`: those of its table, without the streams that have ended.
+    #[inline]
+    pub fn iterate_open_feeds(&self, key: &[u8]) -> impl Iterator<Item = &Arc<FeedRecord>> + use<'_> {
+        self.iterate_table_feeds(TableId::from_key(key)).filter(|feed| feed.get_end_sequence().is_none())
+    }
+
     /// Returns the feeds that get the changes of `table_id`, in the order of their ids.
     pub fn iterate_table_feeds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
         self.feeds_by_table.get(&table_id).into_iter().flat_map(BTreeMap::values)

@@ -158,7 +158,7 @@ impl Settlement {
             return false;
         }
         // The survivor can have missed the creation of a root, which every other claim overrules.
-        group.tree.create_roots(context);
+        group.create_roots(context);
         let owners = self.find_owners(group);
         for (id, route) in self.list_lost_handoffs(group) {
             let routes = owners.iterate_routes(&route.range).collect();
@@ -236,6 +236,8 @@ impl Settlement {
         // The replies have carried the clocks of all other groups. The floor replaces the fences that were lost.
         let timestamp = group.state.issue_timestamp(context);
         group.state.raise_attempt_floor(context, timestamp);
+        // The survivor can have missed the feed version of the ranges that it has won.
+        group.feeds.raise_version(context.store, context.map.feeds.version);
         group.follow_backup_table(context);
         self.claims.values().for_each(|claims| group.adopt_archive_settings(context, claims.archive_settings.clone()));
         group.change_log.record_lost_changes(context.store);
