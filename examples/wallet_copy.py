@@ -4,6 +4,7 @@ Start a cluster with `coppice cluster --data-dir data`, install boto3, and run `
 """
 
 import argparse
+import math
 import os
 import random
 import time
@@ -17,6 +18,7 @@ from typing import Any
 import boto3
 
 Record = dict[str, Any]
+Shard = dict[str, Any]
 
 PLAYERS = ["ada", "bob", "eve", "kim", "max"]
 INITIAL_GOLD = 100
@@ -33,49 +35,65 @@ class OpenShard:
 
 
 class TransactionReader:
-    """Reads a stream from its start, and returns them grouped by transaction, in the order of the commits."""
+    """Reads a stream's records from its oldest listed shards, and groups them by transaction in commit order."""
 
     def __init__(self, client: Any, stream_arn: str) -> None:
         self.client, self.stream_arn = client, stream_arn
-        self.open_shards: dict[str, OpenShard] = {}
         self.pending_transactions: dict[tuple[int, str], list[Record]] = defaultdict(list)
-        self.open_children(parent_id=None)
+        shards = self.list_shards()
+        if not shards:
+            raise RuntimeError(f"stream_arn={stream_arn} has no shard yet; wait until its table is ACTIVE")
+        self.open_shards = self.start_shards(
+            [shard for shard in shards.values() if shard.get("ParentShardId") not in shards]
+        )
 
-    def open_children(self, parent_id: str | None) -> None:
-        """Starts to read the shards with this parent. That fails if one of their records has expired."""
+    def list_shards(self) -> dict[str, Shard]:
+        """Returns the shards that have not expired, by their ids."""
+        shards: dict[str, Shard] = {}
         page = {"StreamArn": self.stream_arn}
         while True:
             description = self.client.describe_stream(**page)["StreamDescription"]
-            for shard in [shard for shard in description["Shards"] if shard.get("ParentShardId") == parent_id]:
-                response = self.client.get_shard_iterator(
-                    StreamArn=self.stream_arn,
-                    ShardId=shard["ShardId"],
-                    ShardIteratorType="AT_SEQUENCE_NUMBER",
-                    SequenceNumber=shard["SequenceNumberRange"]["StartingSequenceNumber"],
-                )
-                self.open_shards[shard["ShardId"]] = OpenShard(response["ShardIterator"])
+            shards |= {shard["ShardId"]: shard for shard in description["Shards"]}
             if "LastEvaluatedShardId" not in description:
-                return
+                return shards
             page["ExclusiveStartShardId"] = description["LastEvaluatedShardId"]
 
+    def start_shards(self, shards: list[Shard]) -> dict[str, OpenShard]:
+        """Opens each of `shards` at its first record. That fails if one of their records has expired."""
+        open_shards = {}
+        for shard in shards:
+            response = self.client.get_shard_iterator(
+                StreamArn=self.stream_arn,
+                ShardId=shard["ShardId"],
+                ShardIteratorType="AT_SEQUENCE_NUMBER",
+                SequenceNumber=shard["SequenceNumberRange"]["StartingSequenceNumber"],
+            )
+            open_shards[shard["ShardId"]] = OpenShard(response["ShardIterator"])
+        return open_shards
+
     def read_page(self, shard_id: str) -> None:
-        """Buffers the next records of a shard. At its end, it opens the children."""
+        """Buffers the next records of a shard. At its end, it opens the children. An error changes nothing."""
         page = self.client.get_records(ShardIterator=self.open_shards[shard_id].iterator)
+        if iterator := page.get("NextShardIterator"):
+            self.open_shards[shard_id] = OpenShard(iterator, resolved=int(iterator.split("|")[0]))
+        else:
+            shards = self.list_shards()
+            children = [shard for shard in shards.values() if shard.get("ParentShardId") == shard_id]
+            if not children and shard_id not in shards:
+                raise RuntimeError(f"the children of shard_id={shard_id} have expired")
+            self.open_shards |= self.start_shards(children)
+            del self.open_shards[shard_id]
         for record in page["Records"]:
             commit_timestamp, transaction_id, sequence_number = record["eventID"].split("-")
             group_id = sequence_number if transaction_id == "0" else transaction_id
             self.pending_transactions[int(commit_timestamp), group_id].append(record)
-        if iterator := page.get("NextShardIterator"):
-            self.open_shards[shard_id] = OpenShard(iterator, resolved=int(iterator.split("|")[0]))
-            return
-        del self.open_shards[shard_id]
-        self.open_children(shard_id)
 
     def poll_transactions(self) -> Iterator[list[Record]]:
         """Reads a page of each shard, and yields the transactions that all shards have passed."""
         for shard_id in list(self.open_shards):
             self.read_page(shard_id)
-        resolved = min((shard.resolved for shard in self.open_shards.values()), default=0)
+        # Once the last shard of a disabled stream has ended, no record can follow.
+        resolved = min((shard.resolved for shard in self.open_shards.values()), default=math.inf)
         for key in sorted(key for key in self.pending_transactions if key[0] <= resolved):
             yield self.pending_transactions.pop(key)
 
