@@ -62,7 +62,7 @@ impl ScanTask {
             is_finished = range.is_empty() || host.read_monotonic_clock() >= deadline;
             if content.len() >= host.get_config().object_bytes || is_finished {
                 let name = names.generate_data_name(host, "base");
-                let block = Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?;
+                let block = names.write_block(archive, &name, std::mem::take(&mut content).into()).await?;
                 let start = std::mem::replace(&mut file_start, range.start.clone());
                 result.files.push(RangeBlock { range: KeyRange { start, end: range.start.clone() }, block });
             }
@@ -192,7 +192,7 @@ pub(crate) async fn scan_base(
     names.check_marker(&archive).await?;
     names.write_marker(&archive).await?;
     let base = Base {
-        index: Block::write_object(&archive, &names.generate_data_name(host, "index"), encode(&files)).await?,
+        index: names.write_block(&archive, &names.generate_data_name(host, "index"), encode(&files)).await?,
         first_manifest_number: scan.first_manifest_number,
         started_unix_seconds: scan.started_unix_seconds,
         last_sequence,

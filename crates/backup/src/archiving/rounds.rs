@@ -339,6 +339,7 @@ impl<H: Host> Archiver<'_, H> {
         header.lacks_earlier_tokens =
             manifest.points.first().is_some_and(|point| Some(point.timestamp) < backup.token_scan_timestamp);
         manifest.write_object(&archive, &manifest_name).await?;
+        names.check_upload(&archive, &manifest_name).await?;
         backup.manifest_name = Some(manifest_name);
         record_table_times(self.host, backup, &manifest, &unlogged_ids).await?;
         let unix_seconds = last_point.map_or(self.host.read_wall_clock().as_secs(), |point| point.unix_seconds);

@@ -71,7 +71,7 @@ impl ScanState {
             start_index -= step_count;
         }
         let content = encode(&&progress.borrow().steps[start_index..]);
-        let block = Block::write_object(archive, &names.generate_data_name(host, "steps"), content).await?;
+        let block = names.write_block(archive, &names.generate_data_name(host, "steps"), content).await?;
         self.step_blocks.push((end_index - start_index, block));
         Ok(())
     }

@@ -35,7 +35,7 @@ impl UploadTask {
                 let name = names.generate_data_name(host, "log");
                 let records = std::mem::take(&mut content).into();
                 let (sorted, blocks) = host.run_blocking(move || index_segment(&records)).await;
-                segments.push((Block::write_object(archive, &name, sorted).await?, blocks));
+                segments.push((names.write_block(archive, &name, sorted).await?, blocks));
             }
         }
         Ok(segments)

@@ -53,7 +53,7 @@ impl ScanTokensTask {
             host.sleep(Duration::from_secs_f64((content.len() - offset) as f64 / bytes_per_second)).await;
             if content.len() >= host.get_config().object_bytes || (sequence.is_none() && !content.is_empty()) {
                 let name = names.generate_data_name(host, SCANNED_SEGMENT_KIND);
-                segments.push(Block::write_object(archive, &name, std::mem::take(&mut content).into()).await?);
+                segments.push(names.write_block(archive, &name, std::mem::take(&mut content).into()).await?);
             }
         }
         Ok(segments)

@@ -55,6 +55,20 @@ impl ObjectNames {
         result.map(drop).map_err(|error| BackupError::Transient(error.to_string()))
     }
 
+    /// Checks that the new, non-empty object `name` is beside the marker. An upload also succeeds below the mount point of
+    /// an unmounted volume, which can be mounted again at any time.
+    pub async fn check_upload(&self, archive: &impl Archive, name: &str) -> Result<()> {
+        self.check_marker(archive).await?;
+        let result = archive.get_object(name, Some(0..1)).await;
+        result.map(drop).map_err(|error| BackupError::Transient(error.to_string()))
+    }
+
+    /// Stores the non-empty `content` as an object of one block, beside the marker.
+    pub async fn write_block(&self, archive: &impl Archive, name: &str, content: Bytes) -> Result<Block> {
+        let block = Block::write_object(archive, name, content).await?;
+        self.check_upload(archive, name).await.map(|()| block)
+    }
+
     /// Returns the directories whose file names start with a manifest number, the manifests' first.
     pub fn list_directories(&self) -> [String; 2] {
         [MANIFEST_DIRECTORY, DATA_DIRECTORY].map(|directory| format!("{directory}/{}", self.backup_name))

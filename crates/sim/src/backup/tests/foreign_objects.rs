@@ -112,3 +112,25 @@ fn test_cleanup_of_a_restore_deletes_no_foreign_object() {
         check.check_objects_exist(&foreign_names)
     });
 }
+
+/// The volume is unmounted during one upload, which thus succeeds below the mount point.
+#[test]
+fn test_upload_that_misses_the_volume_is_repeated() {
+    for name_part in ["-log-", "manifests/"] {
+        run_test(async move |check| {
+            let (objects, hidden_name) = (check.host.archive.objects.clone(), std::cell::OnceCell::<String>::new());
+            check.intercept_requests(move |method, name| {
+                if let Some(hidden_name) = hidden_name.get() {
+                    objects.borrow_mut().remove(hidden_name);
+                } else if method == "PUT" && name.contains(name_part) {
+                    hidden_name.get_or_init(|| name.into());
+                }
+                Ok(Duration::ZERO)
+            });
+            check.put_item(1).await?;
+            check.sleep_seconds(30).await;
+            check.wait_until_archived().await?;
+            check.check_restored_items(None, &[1]).await.map(drop)
+        });
+    }
+}
