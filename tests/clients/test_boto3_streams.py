@@ -1,7 +1,9 @@
 """Streams through boto3."""
 
+import runpy
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import boto3
@@ -147,6 +149,13 @@ def test_each_iterator_type_starts_at_its_record(client: Any, streams: Any, tabl
     for parameters, message in invalid_requests:
         with expect_error("ValidationException", message):
             streams.get_shard_iterator(**shard, **parameters)
+    other_shard_id = next(name for name in shards if name != shard_id)
+    for iterator_type in ["AT_SEQUENCE_NUMBER", "AFTER_SEQUENCE_NUMBER"]:
+        for name, unknown_number in [(other_shard_id, number), (shard_id, str(int(number) + 1))]:
+            with expect_error("ValidationException", "has no record with SequenceNumber"):
+                streams.get_shard_iterator(
+                    StreamArn=stream_arn, ShardId=name, ShardIteratorType=iterator_type, SequenceNumber=unknown_number
+                )
     with expect_error("ResourceNotFoundException"):
         streams.get_shard_iterator(StreamArn=stream_arn, ShardId=shard_id[:-3] + "fff", ShardIteratorType="LATEST")
     with expect_error("ValidationException", "Invalid ShardIterator"):
@@ -271,3 +280,24 @@ def test_child_shard_keeps_its_first_records_while_its_parent_can_be_read(
     cluster.query_json("admin", "set-stream", table_name, "--retention", "1s")
     wait_until(lambda: not has_record(), "the record expires")
     assert list_shards() == children
+
+
+def test_example_reader_starts_after_an_expired_parent_and_reads_a_disabled_stream_to_its_end(
+    client: Any, cluster: Cluster, streams: Any, table_name: str, stream_arn: str
+) -> None:
+    def list_parent_ids() -> list[str | None]:
+        return [shard.get("ParentShardId") for shard in describe_stream(streams, stream_arn)["Shards"]]
+
+    example = runpy.run_path(str(Path(__file__).parents[2] / "examples" / "wallet_copy.py"))
+    cluster.query_json("admin", "set-stream", table_name, "--shards", "8", "--retention", "1s")
+    wait_until(lambda: None not in list_parent_ids(), "the first generation expires")
+    cluster.query_json("admin", "set-stream", table_name, "--retention", "1h")
+    for index in range(5):
+        puts = [{"Put": {"TableName": table_name, "Item": build_item(name, index)}} for name in "ab"]
+        client.transact_write_items(TransactItems=puts)
+    disable_stream(client, table_name)
+
+    reader, transactions = example["TransactionReader"](streams, stream_arn), []
+    while reader.open_shards:
+        transactions += reader.poll_transactions()
+    assert [list_sort_keys(records) for records in transactions] == [[index, index] for index in range(5)]

@@ -15,6 +15,8 @@ mod reads;
 mod retention;
 mod shard_reader;
 mod stream_table;
+#[cfg(test)]
+mod stream_tests;
 mod tasks;
 mod watermarks;
 

@@ -7,6 +7,8 @@ use coppicedb_protocol::{FeedRequest, FeedResponse, GroupError, GroupId, Timesta
 
 /// Each poll takes up to 250 ms.
 const MAX_POLL_COUNT: u64 = 20;
+/// These polls leave a part of the request's timeout to the read that follows.
+const MAX_DELIVERY_POLL_COUNT: u64 = 12;
 
 /// Where the progress of an index is awaited.
 #[derive(Clone, Copy, Debug)]
@@ -21,20 +23,37 @@ impl IndexAddress {
     /// Waits for about 5 s until the index has every write that was acknowledged or read before the call. The result
     /// holds for every read of the index that starts afterwards.
     pub async fn wait_for_writes(self, client: &impl FeedClient) -> Result<Watermarks, GroupError> {
-        self.poll_visibility(client, MAX_POLL_COUNT).await
+        self.poll_visibility(client, MAX_POLL_COUNT, Timestamp(u64::MAX)).await
     }
 
     /// Like [`Self::wait_for_writes`], for as long as the root group answers.
     pub async fn wait_for_backlog(self, client: &impl FeedClient) -> Result<Watermarks, GroupError> {
-        self.poll_visibility(client, u64::MAX).await
+        self.poll_visibility(client, u64::MAX, Timestamp(u64::MAX)).await
     }
 
-    async fn poll_visibility(self, client: &impl FeedClient, max_poll_count: u64) -> Result<Watermarks, GroupError> {
+    /// Like [`Self::wait_for_writes`], for about 3 s, and only until `delivered` exceeds `sequence`.
+    pub(crate) async fn wait_for_delivery(
+        self,
+        client: &impl FeedClient,
+        sequence: Timestamp,
+    ) -> Result<Watermarks, GroupError> {
+        self.poll_visibility(client, MAX_DELIVERY_POLL_COUNT, sequence).await
+    }
+
+    /// Also returns once `delivered` exceeds `max_delivered`.
+    async fn poll_visibility(
+        self,
+        client: &impl FeedClient,
+        max_poll_count: u64,
+        max_delivered: Timestamp,
+    ) -> Result<Watermarks, GroupError> {
         let mut ticket = None;
         for _ in 0..max_poll_count {
             let request = FeedRequest::AwaitVisibility { feed_id: self.feed_id, ticket };
             match call_group(client, Some(self.root_group_id), request).await? {
-                FeedResponse::Visibility { ticket, watermarks } if watermarks.visible >= ticket => {
+                FeedResponse::Visibility { ticket, watermarks }
+                    if watermarks.visible >= ticket || watermarks.delivered > max_delivered =>
+                {
                     return Ok(watermarks);
                 }
                 FeedResponse::Visibility { ticket: issued_ticket, .. } => ticket = Some(issued_ticket),

@@ -27,13 +27,13 @@ const TRIM_CONCURRENCY: usize = 64;
 pub(crate) async fn run_retention(host: &impl FeedHost, config: FeedConfig, is_coordinator: &Cell<bool>) {
     let is_due = |feed: &FeedRecord| feed.get_stream().is_some() && feed.start.sequence.is_some();
     run_feed_tasks(host, is_coordinator, is_due, async |feed| {
-        let retention = Retention { table: StreamTable { client: host, feed_id: feed.id }, host, config, feed: &feed };
+        let retention = Retention::new(host, config, &feed);
         join(retention.store_samples(), retention.trim_records()).await;
     })
     .await;
 }
 
-struct Retention<'a, H> {
+pub(crate) struct Retention<'a, H> {
     host: &'a H,
     config: FeedConfig,
     /// As it was when the task started.
@@ -41,32 +41,40 @@ struct Retention<'a, H> {
     table: StreamTable<'a, H>,
 }
 
-impl<H: FeedHost> Retention<'_, H> {
+impl<'a, H: FeedHost> Retention<'a, H> {
+    pub(crate) fn new(host: &'a H, config: FeedConfig, feed: &'a FeedRecord) -> Self {
+        Self { table: StreamTable { client: host, feed_id: feed.id }, host, config, feed }
+    }
+
     async fn store_samples(&self) {
         loop {
-            let sample = self.prepare_sample().await;
-            self.host.sleep_for(self.config.sample_interval).await;
-            if let Err(error) = async { self.store_sample(sample?).await }.await {
+            if let Err(error) = self.store_next_sample().await {
                 tracing::debug!(feed_id = self.table.feed_id.0, ?error, "a stream's sample was not stored");
+                self.host.sleep_for(self.config.sample_interval).await;
             }
         }
     }
 
-    /// Returns a sample that can be stored after one `sample_interval`. The watermarks precede the read of the age, so a
+    /// Stores the next sample, after the pause that its age includes. The watermarks precede the read of the age, so a
     /// pause of this node cannot give recent records an earlier age.
-    async fn prepare_sample(&self) -> StreamResult<StreamSample> {
+    pub(crate) async fn store_next_sample(&self) -> StreamResult<()> {
         let watermarks = fetch_watermarks(self.host, self.feed).await?;
         let latest = self.table.find_latest_sample().await?;
-        Ok(StreamSample {
-            age_ms: latest.age_ms + self.config.sample_interval.as_millis() as u64,
+        // A sample that only adds age is needed once for each pass. More would take the reserve of a full disk.
+        let needs_sample = async || {
+            watermarks.delivered > latest.delivered
+                || fetch_watermarks(self.host, self.feed).await.is_ok_and(|later| later.delivered > latest.delivered)
+        };
+        let pause = self.wait_for_pass(needs_sample).await;
+        let sample = StreamSample {
+            age_ms: latest.age_ms + pause.as_millis() as u64,
             delivered: latest.delivered.max(watermarks.delivered),
             resolved: latest.resolved.max(watermarks.resolved),
-        })
-    }
-
-    async fn store_sample(&self, sample: StreamSample) -> StreamResult<()> {
+        };
+        // All successors of `latest` have one key, where the first stays. The pauses of two coordinators thus never mix.
+        let position = StreamPosition(u128::from(latest.age_ms) + self.config.sample_interval.as_millis());
         let entry = StreamEntry::Sample(sample);
-        self.table.store_entry(StreamSeries::SamplesByAge, StreamPosition(sample.age_ms.into()), entry.clone()).await?;
+        self.table.store_entry(StreamSeries::SamplesByAge, position, entry.clone()).await?;
         let position = StreamPosition::from_sequence_end(sample.delivered);
         self.table.store_entry(StreamSeries::SamplesByDelivery, position, entry).await
     }
@@ -76,24 +84,29 @@ impl<H: FeedHost> Retention<'_, H> {
         let mut trimmed = Timestamp::default();
         let mut is_oldest = self.feed.definition.parent_id.is_none();
         loop {
-            let feed = self.host.get_map().feeds.get_feed(self.table.feed_id).cloned();
-            let retention = Duration::from_secs(feed.map_or(0, |feed| feed.retention_seconds));
-            let interval = (retention / PASS_INTERVAL_DIVISOR).min(MAX_PASS_INTERVAL);
-            self.wait_for_pass(interval, retention).await;
+            self.wait_for_pass(async || false).await;
             if let Err(error) = self.run_pass(&mut trimmed, &mut is_oldest).await {
                 tracing::debug!(feed_id = self.table.feed_id.0, ?error, "a stream was not trimmed");
             }
         }
     }
 
-    /// Sleeps for `interval`, or until the retention period is no longer `retention`.
-    async fn wait_for_pass(&self, interval: Duration, retention: Duration) {
-        let step = self.config.sample_interval;
-        for _ in 0..interval.as_millis().div_ceil(step.as_millis()).max(1) {
-            self.host.sleep_for(step).await;
-            let map = self.host.get_map();
-            if map.feeds.get_feed(self.table.feed_id).is_none_or(|feed| feed.retention_seconds != retention.as_secs()) {
-                break;
+    /// Sleeps for the interval of the passes, or until the retention period changes or `is_interrupted` holds. Returns the
+    /// time that it has slept, which is at least one `sample_interval`.
+    async fn wait_for_pass(&self, is_interrupted: impl AsyncFn() -> bool) -> Duration {
+        let get_retention = || {
+            Duration::from_secs(
+                self.host.get_map().feeds.get_feed(self.feed.id).map_or(0, |feed| feed.retention_seconds),
+            )
+        };
+        let retention = get_retention();
+        let interval = (retention / PASS_INTERVAL_DIVISOR).min(MAX_PASS_INTERVAL);
+        let mut pause = Duration::ZERO;
+        loop {
+            self.host.sleep_for(self.config.sample_interval).await;
+            pause += self.config.sample_interval;
+            if pause >= interval || get_retention() != retention || is_interrupted().await {
+                return pause;
             }
         }
     }
@@ -114,7 +127,9 @@ impl<H: FeedHost> Retention<'_, H> {
 
     /// Deletes what the previous pass has found expired, and then advances the horizon. A reader that starts at the
     /// horizon thus has the interval of the passes to get ahead of the deletions.
-    async fn run_pass(&self, trimmed: &mut Timestamp, is_oldest: &mut bool) -> StreamResult<()> {
+    pub(crate) async fn run_pass(&self, trimmed: &mut Timestamp, is_oldest: &mut bool) -> StreamResult<()> {
+        // The age precedes the read of the retention period, so what that period expires was expired while it applied.
+        let age = Duration::from_millis(self.table.find_latest_sample().await?.age_ms);
         let (feed, has_parent) = self.fetch_feed().await?;
         // A consumer that finishes a parent starts its children at their horizon, and would not notice a gap. So nothing
         // expires until one pass after the deletion of the parent, which fails such a consumer.
@@ -138,7 +153,7 @@ impl<H: FeedHost> Retention<'_, H> {
         if results.fold(true, async |is_complete, result| is_complete && result.is_ok()).await {
             *trimmed = horizon;
         }
-        self.advance_horizon(&feed).await
+        self.advance_horizon(&feed, age).await
     }
 
     async fn trim_shard(&self, shard_index: u16, [after, through]: [StreamPosition; 2]) -> StreamResult<()> {
@@ -151,21 +166,24 @@ impl<H: FeedHost> Retention<'_, H> {
         }
     }
 
-    async fn advance_horizon(&self, feed: &FeedRecord) -> StreamResult<()> {
+    /// Expires the records that were older than the retention period of `feed` when the generation had `age`.
+    async fn advance_horizon(&self, feed: &FeedRecord, age: Duration) -> StreamResult<()> {
         let retention = Duration::from_secs(feed.retention_seconds);
-        let sample = self.table.find_sample_before(retention + retention / CLOCK_MARGIN_DIVISOR).await?;
+        let expired_age = age.saturating_sub(retention + retention / CLOCK_MARGIN_DIVISOR);
+        let sample = self.table.find_sample_at(expired_age).await?;
         if sample.age_ms == 0 {
             return Ok(());
         }
         self.table
             .store_entry(StreamSeries::SamplesByAge, SERIES_START, StreamEntry::Horizon(sample.delivered))
             .await?;
-        for (series, through) in [
-            (StreamSeries::SamplesByDelivery, StreamPosition::from_sequence_end(sample.delivered)),
-            (StreamSeries::SamplesByAge, StreamPosition(sample.age_ms.into())),
-        ] {
-            self.table.delete_range(series.build_range(feed.id, SERIES_START, through)).await?;
+        let through = StreamPosition::from_sequence_end(sample.delivered);
+        self.table.delete_range(StreamSeries::SamplesByDelivery.build_range(feed.id, SERIES_START, through)).await?;
+        // A sample that follows a long pause has a key below its age, and can be the latest.
+        if u128::from(sample.age_ms) > expired_age.as_millis() {
+            return Ok(());
         }
-        Ok(())
+        let through = StreamPosition(sample.age_ms.into());
+        self.table.delete_range(StreamSeries::SamplesByAge.build_range(feed.id, SERIES_START, through)).await
     }
 }

@@ -1,7 +1,8 @@
 //! Reads one shard of a stream. The server keeps no state for a reader.
 //!
 //! Invariant: a cursor passes a position only if the record there was returned, or none will ever exist. It therefore
-//! stops at a `delivered` from before the scan, and is checked against the shard's header after the scan.
+//! stops at a `delivered` from before the scan, and is checked against the shard's header after the scan. An empty
+//! page means that nothing is new under recent watermarks.
 
 use crate::archive::objects::decode_block;
 use crate::stream_table::{StreamError, StreamResult, StreamTable, decode_records};
@@ -9,8 +10,8 @@ use crate::{FeedClient, IndexAddress, fetch_watermarks};
 use bytes::Bytes;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{
-    FeedRecord, Page, StreamBlock, StreamEntry, StreamPosition, StreamRecord, StreamSeries, Timestamp, Watermarks,
-    encode,
+    FeedRecord, GroupError, Page, StreamBlock, StreamEntry, StreamPosition, StreamRecord, StreamSample, StreamSeries,
+    Timestamp, Watermarks, encode,
 };
 use futures_util::future::join;
 use std::{ops::Range, time::Duration};
@@ -133,8 +134,50 @@ impl<C: FeedClient> ShardReader<'_, C> {
         Ok(records)
     }
 
-    /// Returns up to `max_count` records above `position`. Unless more may follow, it also returns the watermarks that
-    /// they reach.
+    /// Returns up to `max_count` records above `position` and up to `watermarks`. Unless more may follow, it also returns
+    /// `watermarks`.
+    async fn scan_records<S: PageSource>(
+        &self,
+        position: StreamPosition,
+        watermarks: Watermarks,
+        max_count: usize,
+        source: &S,
+    ) -> Result<(Vec<StreamRecord>, Option<Watermarks>), S::Error> {
+        let through = StreamPosition::from_sequence_end(watermarks.delivered);
+        if position >= through {
+            return Ok((Vec::new(), Some(watermarks)));
+        }
+        let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, position, through);
+        let page = source.query_range(range, max_count).await?;
+        match self.find_block(position).await? {
+            Some(block) => Ok((self.read_blocks(&block, position, max_count, source).await?, None)),
+            None => Ok((decode_records(&page), (!page.is_limit_reached).then_some(watermarks))),
+        }
+    }
+
+    /// Returns whether `position` is at or above the end of the generation.
+    fn is_end(&self, position: StreamPosition) -> bool {
+        self.feed.get_end_sequence().is_some_and(|end| position >= StreamPosition::from_sequence_end(end))
+    }
+
+    /// Returns watermarks above `outdated`, or `outdated` itself if the shard has nothing above them and `position`, and the
+    /// table can take no write.
+    async fn wait_for_watermarks(&self, position: StreamPosition, outdated: Watermarks) -> StreamResult<Watermarks> {
+        let address = IndexAddress { feed_id: self.feed.id, root_group_id: self.feed.source_group_id };
+        match address.wait_for_delivery(self.client, outdated.delivered).await {
+            Ok(watermarks) => Ok(watermarks),
+            Err(GroupError::Expired) => Err(StreamError::Stalled),
+            Err(GroupError::DiskFull) => {
+                let after = position.max(StreamPosition::from_sequence_end(outdated.delivered));
+                let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, after, StreamPosition::MAX);
+                let has_record = self.get_table().find_entry(range, Direction::Forward).await?.is_some();
+                if has_record { Err(StreamError::Stalled) } else { Ok(outdated) }
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Like [`Self::scan_records`], with the best watermarks that are needed. It returns no empty page under outdated ones.
     async fn read_records<S: PageSource>(
         &self,
         position: StreamPosition,
@@ -144,23 +187,58 @@ impl<C: FeedClient> ShardReader<'_, C> {
         // This spares a reader of the archive the scan of the cluster's records.
         let early_block = async { if source.has_archive() { self.find_block(position).await } else { Ok(None) } };
         let (watermarks, early_block) = join(fetch_watermarks(self.client, self.feed), early_block).await;
-        let block = match early_block? {
-            Some(block) => block,
-            None => {
-                let watermarks = watermarks.map_err(StreamError::from)?;
-                let through = StreamPosition::from_sequence_end(watermarks.delivered);
-                if position >= through {
-                    return Ok((Vec::new(), Some(watermarks)));
-                }
-                let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, position, through);
-                let page = source.query_range(range, max_count).await?;
-                match self.find_block(position).await? {
-                    Some(block) => block,
-                    None => return Ok((decode_records(&page), (!page.is_limit_reached).then_some(watermarks))),
-                }
-            }
+        if let Some(block) = early_block? {
+            return Ok((self.read_blocks(&block, position, max_count, source).await?, None));
+        }
+        let mut watermarks = watermarks.map_err(StreamError::from)?;
+        let is_conclusive = |(records, reached): &(Vec<StreamRecord>, Option<Watermarks>)| {
+            let has_ended =
+                |reached: Watermarks| self.is_end(position.max(StreamPosition::from_sequence_end(reached.delivered)));
+            !records.is_empty() || reached.is_none_or(has_ended)
         };
-        Ok((self.read_blocks(&block, position, max_count, source).await?, None))
+        let page = self.scan_records(position, watermarks, max_count, source).await?;
+        if watermarks.is_recent() || is_conclusive(&page) {
+            return Ok(page);
+        }
+        // A new leader has no watermarks until a round completes, whereas the samples are stored.
+        let StreamSample { delivered, resolved, .. } = self.get_table().find_latest_sample().await?;
+        if delivered > watermarks.delivered {
+            watermarks.advance_to(Watermarks { delivered, resolved, ..Watermarks::default() });
+            let page = self.scan_records(position, watermarks, max_count, source).await?;
+            if is_conclusive(&page) {
+                return Ok(page);
+            }
+        }
+        self.scan_records(position, self.wait_for_watermarks(position, watermarks).await?, max_count, source).await
+    }
+
+    /// Returns the position of the shard's last record up to `through`, which can have expired, or 0 if there is none.
+    pub async fn find_last_record(
+        &self,
+        through: StreamPosition,
+        source: &impl PageSource,
+    ) -> StreamResult<StreamPosition> {
+        let mut header = self.get_table().read_header(self.shard_index).await?;
+        if header < through {
+            // The scan must not step over the deleted records.
+            let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, header, through);
+            let entry = self.get_table().find_entry(range, Direction::Backward).await?;
+            // Records are deleted in ascending order, so none above this one is missing.
+            if let Some(StreamEntry::Record(record)) = entry {
+                return Ok(record.origin.get_position());
+            }
+            header = self.get_table().read_header(self.shard_index).await?;
+        }
+        if header <= through {
+            return Ok(header);
+        }
+        let block = self.find_block(through).await?.ok_or(StreamError::Unavailable)?;
+        if block.after == through {
+            return Ok(through);
+        }
+        let mut positions =
+            self.read_block(&block, source).await?.into_iter().map(|record| record.origin.get_position());
+        Ok(positions.rfind(|&position| position <= through).unwrap_or(block.after))
     }
 
     /// Returns the cursor for the first page.
@@ -209,8 +287,7 @@ impl<C: FeedClient> ShardReader<'_, C> {
         let first_index = records.iter().position(|record| record.origin.unix_ms >= cursor.min_unix_ms);
         records.drain(..first_index.unwrap_or(records.len()));
         let min_unix_ms = if records.is_empty() { cursor.min_unix_ms } else { 0 };
-        let has_ended =
-            self.feed.get_end_sequence().is_some_and(|end| position >= StreamPosition::from_sequence_end(end));
+        let has_ended = self.is_end(position);
         let next_cursor = ShardCursor { position, resolved: resolved.max(cursor.resolved), min_unix_ms };
         Ok(ShardPage { records, next_cursor: (!has_ended).then_some(next_cursor) })
     }

@@ -19,6 +19,8 @@ pub enum StreamError {
     Trimmed,
     /// A replica group did not answer. A retry can succeed.
     Unavailable,
+    /// The watermarks do not advance, so the reader cannot tell whether the shard has further records. A retry can succeed.
+    Stalled,
     /// The stream archive has not returned a block, for this reason.
     Archive(String),
 }
@@ -111,8 +113,12 @@ impl<C: FeedClient> StreamTable<'_, C> {
 
     /// Returns the last sample that is at least `age` old, or a sample of zeros.
     pub async fn find_sample_before(&self, age: Duration) -> StreamResult<StreamSample> {
-        let age_ms = self.find_latest_sample().await?.age_ms.saturating_sub(age.as_millis() as u64);
-        self.find_sample(StreamSeries::SamplesByAge, StreamPosition(age_ms.into())).await
+        self.find_sample_at(Duration::from_millis(self.find_latest_sample().await?.age_ms).saturating_sub(age)).await
+    }
+
+    /// Returns the last sample whose `delivered` held at `age`, or a sample of zeros.
+    pub async fn find_sample_at(&self, age: Duration) -> StreamResult<StreamSample> {
+        self.find_sample(StreamSeries::SamplesByAge, StreamPosition(age.as_millis())).await
     }
 
     /// Returns the last sample of `series` up to `through`, or a sample of zeros.

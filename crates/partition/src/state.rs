@@ -81,6 +81,12 @@ impl GroupState {
         timestamp
     }
 
+    /// Returns a value that is at least every earlier timestamp of this group, and below every later one. It logs nothing,
+    /// so it stops at the high-water mark.
+    pub(crate) fn issue_unlogged_bound(&self, context: &mut LeaderContext<'_>) -> Timestamp {
+        context.clock.issue_timestamp().min(self.record.high_water)
+    }
+
     /// Makes every later timestamp of this group greater than `timestamp`.
     pub(crate) fn raise_high_water(&mut self, context: &mut LeaderContext<'_>, timestamp: Timestamp) {
         context.clock.observe_timestamp(timestamp);

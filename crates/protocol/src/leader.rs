@@ -69,6 +69,11 @@ pub struct LeaderContext<'a> {
 }
 
 impl LeaderContext<'_> {
+    /// Returns whether background deletions, and the small writes that they depend on, may run. A full disk needs them.
+    pub fn can_free_space(&self) -> bool {
+        !self.is_storage_saturated || self.store.is_disk_full()
+    }
+
     /// Answers `request_id` once every write so far is committed and leadership is confirmed.
     pub fn reply_durably(&mut self, request_id: RequestId, result: GroupResult) {
         let barrier = Barrier::confirm_after(self.store.get_write_index());

@@ -59,6 +59,10 @@ impl From<StreamError> for ApiError {
             StreamError::Archive(reason) => {
                 Self::new(ErrorKind::Unknown, format!("the stream archive cannot be read: {reason}"))
             }
+            StreamError::Stalled => Self::new(
+                ErrorKind::Refused,
+                "further records of the stream cannot be read, because a replica group is unavailable or has a full disk",
+            ),
             StreamError::Unavailable => {
                 Self::new(ErrorKind::Refused, "the stream cannot be read, because a replica group is unavailable")
             }
@@ -179,22 +183,45 @@ impl<B: Backend> PageSource for Call<'_, B> {
 }
 
 impl<B: Backend> Call<'_, B> {
+    /// Returns the `SequenceNumber` of `input`, if the shard has issued it. Any other would skip records.
+    async fn resolve_position(
+        &self,
+        input: &GetShardIteratorInput,
+        generation: &Generation,
+        reader: &ShardReader<'_, Self>,
+    ) -> ApiResult<StreamPosition> {
+        let position = input.parse_position(generation)?;
+        let is_range_bound =
+            generation.get_positions().is_some_and(|(first, last)| position == first || Some(position) == last);
+        if is_range_bound || reader.find_last_record(position, self).await? == position {
+            return Ok(position);
+        }
+        Err(ApiError::from_invalid_input(format!(
+            "ShardId={} has no record with SequenceNumber={}; the number is from another shard, or its change was undone by a \
+             rollback or a recovery of the cluster",
+            input.shard_id,
+            format_sequence_number(position)
+        )))
+    }
+
     pub async fn get_shard_iterator(&self) -> ApiResult<Value> {
         let input: GetShardIteratorInput = decode_input(self.request.body)?;
         let stream = StreamName::parse_arn("StreamArn", &input.stream_arn)?;
         let shard_id = ShardId::parse_id("ShardId", &input.shard_id)?;
         input.check_parameters()?;
         let generation = select_generation(self.fetch_stream(&stream).await?, shard_id)?;
+        let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
         let start = match input.shard_iterator_type {
             IteratorType::TrimHorizon => ShardStart::Oldest,
             IteratorType::Latest => ShardStart::Latest,
             IteratorType::AtSequenceNumber => {
-                ShardStart::After(StreamPosition(input.parse_position(&generation)?.0 - 1))
+                ShardStart::After(StreamPosition(self.resolve_position(&input, &generation, &reader).await?.0 - 1))
             }
-            IteratorType::AfterSequenceNumber => ShardStart::After(input.parse_position(&generation)?),
+            IteratorType::AfterSequenceNumber => {
+                ShardStart::After(self.resolve_position(&input, &generation, &reader).await?)
+            }
             IteratorType::AtTimestamp => ShardStart::Time(input.parse_unix_ms()?),
         };
-        let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
         let cursor = reader.open_cursor(start).await?;
         Ok(json!({ "ShardIterator": ShardIterator { stream, shard_id, cursor }.to_string() }))
     }

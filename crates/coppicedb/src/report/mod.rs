@@ -208,6 +208,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
     }
     if status.groups.iter().any(|group| !group.full_members.is_empty()) {
         text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
+        if !status.streams.is_empty() {
+            text += "A stream outlives its table. To free its space, shorten its retention with `coppice admin set-stream`, or \
+                     disable it and run `coppice admin delete-streams`.\n";
+        }
     }
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
         text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`. If a rebooted \

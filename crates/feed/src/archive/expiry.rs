@@ -65,7 +65,9 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
         let is_expired = |name: &&String| parse_last_position(name).is_some_and(|last| last.get_sequence() <= through);
         let deletions = stream::iter(names.iter().filter(is_expired))
             .map(|name| self.host.delete_object(&self.archive.location, name));
-        Ok(deletions.buffer_unordered(DELETION_CONCURRENCY).try_collect().await?)
+        deletions.buffer_unordered(DELETION_CONCURRENCY).try_collect::<()>().await?;
+        // An unmounted volume has an empty listing, and accepts every deletion.
+        self.check_marker().await
     }
 
     /// Deletes what had expired at the previous listing, so that a reader which starts at the horizon stays ahead.

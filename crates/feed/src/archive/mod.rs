@@ -15,7 +15,7 @@ use std::{cell::RefCell, collections::BTreeMap, time::Duration};
 const PASS_INTERVAL_DIVISOR: u32 = 10;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60);
 
-enum ArchiveError {
+pub(crate) enum ArchiveError {
     /// The cluster has failed a request, which its status shows anyway.
     Cluster,
     /// A message for the operator.
@@ -37,11 +37,11 @@ impl From<String> for ArchiveError {
 type ArchiveResult<T = ()> = Result<T, ArchiveError>;
 
 /// One node's work under one version of the map.
-struct Pass<'a, H> {
-    host: &'a H,
-    config: FeedConfig,
-    map: &'a ClusterMap,
-    archive: &'a StreamArchive,
+pub(crate) struct Pass<'a, H> {
+    pub host: &'a H,
+    pub config: FeedConfig,
+    pub map: &'a ClusterMap,
+    pub archive: &'a StreamArchive,
 }
 
 impl<H: FeedHost + ObjectClient> Pass<'_, H> {

@@ -1,7 +1,7 @@
 //! Moves the older records of streams to the stream archive. Each node does that for its share of the shards.
 //! Two nodes can work on one shard at once.
 //!
-//! Invariant: a record is deleted from the cluster only after an object has it, and the shard lists that block and all
+//! Invariant: a record is deleted from the cluster only after an object beside the marker has it, and the shard lists that block and all
 //! earlier ones of the object. The first listed block that ends above a position therefore starts at or below it, unless
 //! records have expired.
 
@@ -40,7 +40,7 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
         results
     }
 
-    async fn move_shards(&self, feed: &FeedRecord, shard_indexes: &[u16]) -> ArchiveResult {
+    pub(crate) async fn move_shards(&self, feed: &FeedRecord, shard_indexes: &[u16]) -> ArchiveResult {
         if feed.retention_seconds <= self.archive.local_retention_seconds {
             return Ok(());
         }
@@ -87,6 +87,9 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
         let (name, content, blocks) =
             builder.finish_object(&format_shard_directory(self.map.cluster_id, table.feed_id, shard_index));
         self.host.put_object(&self.archive.location, &name, content).await?;
+        // An upload also succeeds below the mount point of an unmounted volume, which can be mounted again at any time.
+        self.check_marker().await?;
+        self.host.get_object(&self.archive.location, &name, Some(0..1)).await?;
         for block in blocks {
             table.store_entry(StreamSeries::Blocks(shard_index), block.last, StreamEntry::Block(block)).await?;
         }

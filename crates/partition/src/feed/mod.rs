@@ -22,6 +22,8 @@ use tombstones::Tombstones;
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Rounds stay fast for this long after a request has waited for one.
 const READER_TIMEOUT: Duration = Duration::from_secs(1);
+/// While the disk is full, one mark in this interval logs its sequence.
+const FULL_DISK_MARK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What the destination of a migration must know about feeds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub(crate) struct Feeds {
     watermarks: BTreeMap<TableId, Watermarks>,
     /// The time of the latest mark, by the rank of its sender.
     mark_times: BTreeMap<u8, MonotonicTime>,
+    /// When a mark last logged its sequence on a full disk.
+    full_disk_marked_at: Option<MonotonicTime>,
     /// When a request last waited for a watermark.
     awaited_at: Option<MonotonicTime>,
     /// The generations of streams in the map of the latest maintenance.
@@ -58,6 +62,7 @@ impl Feeds {
             tombstones: Tombstones::load_all(store),
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
+            full_disk_marked_at: None,
             awaited_at: None,
             stream_ids: Vec::new(),
         }
@@ -160,6 +165,15 @@ impl Feeds {
         for (&feed_id, &watermarks) in watermarks {
             self.watermarks.entry(feed_id).or_default().advance_to(watermarks);
         }
+    }
+
+    /// Returns whether a mark may log its sequence now, although the disk is full.
+    pub(crate) fn admit_full_disk_mark(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.full_disk_marked_at.is_none_or(|time| now - time >= FULL_DISK_MARK_INTERVAL);
+        if is_due {
+            self.full_disk_marked_at = Some(now);
+        }
+        is_due
     }
 
     pub(crate) fn is_outranked(&self, now: MonotonicTime, rank: u8) -> bool {

@@ -63,7 +63,7 @@ impl Group {
     }
 
     pub(crate) fn purge_tombstones(&mut self, context: &mut LeaderContext<'_>) {
-        if context.is_storage_saturated {
+        if !context.can_free_space() {
             return;
         }
         for (version, key) in self.feeds.take_due_tombstones(context.now, self.config.tombstone_delay, MAX_PURGE_COUNT)

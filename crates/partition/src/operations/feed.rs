@@ -17,6 +17,9 @@ use coppicedb_protocol::{
     Limit, Overload, RequestId, Timestamp,
 };
 
+/// See [`coppicedb_protocol::Watermarks::is_recent`].
+const MAX_RECENT_LAG_NS: u64 = 5_000_000_000;
+
 /// Executes one try of a [`FeedRequest`].
 pub(super) struct FeedExecutor<'a> {
     group: &'a mut Group,
@@ -82,16 +85,18 @@ impl<'a> FeedExecutor<'a> {
             }
             FeedRequest::Apply(values) => self.apply_values(context, values)?,
             FeedRequest::Backfill { feed_id, range } => self.backfill_page(context, *feed_id, range)?,
-            // A mark logs a timestamp, and a full group must keep its log space for elections.
-            FeedRequest::Mark { .. } if context.store.is_disk_full() => {
-                return Err(BlockReason::Refusal(GroupError::DiskFull));
-            }
             FeedRequest::Mark { rank, previous_sequence, watermarks } => {
                 feeds.record_mark(context.now, *rank, watermarks);
                 FeedResponse::Mark(self.build_mark(context, *previous_sequence))
             }
             FeedRequest::CheckRank { rank } => FeedResponse::Outranked(feeds.is_outranked(context.now, *rank)),
-            FeedRequest::GetWatermarks { feed_id } => FeedResponse::Watermarks(feeds.get_watermarks(*feed_id)),
+            FeedRequest::GetWatermarks { feed_id } => {
+                let mut watermarks = feeds.get_watermarks(*feed_id);
+                if context.clock.get_latest().0.saturating_sub(watermarks.delivered.0) > MAX_RECENT_LAG_NS {
+                    watermarks.visible = Timestamp::default();
+                }
+                FeedResponse::Watermarks(watermarks)
+            }
             FeedRequest::AwaitVisibility { feed_id, ticket } => {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
                 wait.await_visibility(context, self.group, *feed_id, ticket)?
@@ -125,7 +130,7 @@ impl<'a> FeedExecutor<'a> {
         if context.map.feeds.get_feed(TableId::from_key(key)).and_then(|feed| feed.get_stream()).is_none() {
             return Err(BlockReason::Refusal(GroupError::NotReady));
         }
-        if context.is_storage_saturated { Err(RETRY_LATER) } else { Ok(()) }
+        if context.can_free_space() { Ok(()) } else { Err(RETRY_LATER) }
     }
 
     /// Removes the applied ones from `values`, so that a later try continues with the rest.
@@ -185,7 +190,13 @@ impl<'a> FeedExecutor<'a> {
     fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {
         let Group { feeds, state, intents, migrations, migrated_ranges, .. } = &mut *self.group;
         let map = context.map;
-        let sequence = state.issue_timestamp(context);
+        // A group with a full disk keeps its log space for elections. Its marks must still advance, because a record above
+        // `delivered` never expires.
+        let sequence = if !context.store.is_disk_full() || feeds.admit_full_disk_mark(context.now) {
+            state.issue_timestamp(context)
+        } else {
+            state.issue_unlogged_bound(context)
+        };
         feeds.observe_sequence(sequence);
         let captured_intents = intents.iter().filter(|intent| map.feeds.is_captured_key(&intent.record.key));
         let closed = captured_intents.filter_map(|intent| intent.record.get_resolved_bound()).fold(sequence, Ord::min);

@@ -165,6 +165,65 @@ fn test_late_delivery_does_not_recreate_a_trimmed_record() {
 }
 
 #[test]
+fn test_stream_is_trimmed_on_a_full_disk() {
+    let cluster = &mut add_stream(None);
+    let position = StreamPosition::new(Timestamp(10), ROOT);
+    let [header_key, key] =
+        [StreamPosition(0), position].map(|position| StreamSeries::Shard(0).build_key(FEED, position));
+    apply_value(cluster, &key, 10, Some(b"record"));
+    cluster.fill_disk(ROOT);
+    cluster.fail_over(ROOT);
+    let value = StreamEntry::Header(position).to_value();
+    call_group(cluster, ROOT, FeedRequest::Store { key: header_key.clone(), value });
+    call_group(cluster, ROOT, FeedRequest::Trim { range: KeyRange::from_key(&key) });
+    assert_eq!([header_key, key].map(|key| cluster.read_item(&key).is_some()), [true, false]);
+}
+
+#[test]
+fn test_marks_on_a_full_disk_advance_rarely_and_stay_below_later_changes() {
+    let cluster = &mut add_stream(None);
+    let issue_mark = |cluster: &mut Cluster, pause_seconds| {
+        cluster.run_for(Duration::from_secs(pause_seconds));
+        mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence
+    };
+    cluster.write_item(create_put(&create_key("player", 0), 1));
+    cluster.fill_disk(ROOT);
+    let sequences = [1, 1, 1, 30, 1].map(|pause_seconds| issue_mark(cluster, pause_seconds));
+    assert!(
+        sequences.is_sorted() && sequences[1] == sequences[2] && sequences[2] < sequences[3],
+        "sequences={sequences:?}"
+    );
+    cluster.get_store(ROOT).is_disk_full = false;
+    cluster.reset_clock();
+    cluster.fail_over(ROOT);
+    cluster.write_item(create_put(&create_key("player", 0), 2));
+    let [(earlier, _), (later, _)] = read_queue(cluster)[..] else { panic!("each change must have one record") };
+    assert!(
+        earlier < sequences[0] && sequences[4] < later,
+        "earlier={earlier:?} later={later:?} sequences={sequences:?}"
+    );
+}
+
+#[test]
+fn test_watermarks_that_lag_the_clock_are_not_recent() {
+    let cluster = &mut add_stream(None);
+    let is_recent =
+        |cluster: &mut Cluster| match call_group(cluster, ROOT, FeedRequest::GetWatermarks { feed_id: FEED }) {
+            FeedResponse::Watermarks(watermarks) => watermarks.is_recent(),
+            response => panic!("response={response:?}"),
+        };
+    let sequence = mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence;
+    assert!(!is_recent(cluster));
+    let watermarks =
+        BTreeMap::from([(FEED, Watermarks { delivered: sequence, resolved: sequence, visible: sequence })]);
+    call_group(cluster, ROOT, FeedRequest::Mark { rank: 0, previous_sequence: sequence, watermarks });
+    cluster.run_for(Duration::from_secs(4));
+    assert!(is_recent(cluster));
+    cluster.run_for(Duration::from_secs(2));
+    assert!(!is_recent(cluster));
+}
+
+#[test]
 fn test_later_owner_with_an_older_map_serves_no_write() {
     for is_migrated in [false, true] {
         let (old_map, key) = (Cluster::new().map, create_key("player", 0));

@@ -142,6 +142,7 @@ impl Cluster {
         let (store, leader) = self.groups.get_mut(&group_id).unwrap();
         let mut outputs = Vec::new();
         self.clock.advance_to(self.now);
+        let is_storage_saturated = store.is_disk_full;
         let mut context = LeaderContext {
             store,
             clock: &mut self.clock,
@@ -150,7 +151,7 @@ impl Cluster {
             routes: &self.routes,
             rng: &mut self.rng,
             counters: &mut self.counters,
-            is_storage_saturated: false,
+            is_storage_saturated,
             queueing_delay: self.queueing_delay,
             budget: &self.budget,
             outputs: &mut outputs,

@@ -18,6 +18,12 @@ pub struct Watermarks {
 }
 
 impl Watermarks {
+    /// Returns whether the answer to [`FeedRequest::GetWatermarks`] lags its leader's clock by at most a few seconds.
+    /// Otherwise an earlier leader can have had far higher watermarks.
+    pub fn is_recent(&self) -> bool {
+        self.visible > Timestamp::default()
+    }
+
     /// Raises each watermark to that of `other`.
     pub fn advance_to(&mut self, other: Self) {
         self.delivered = self.delivered.max(other.delivered);
@@ -29,7 +35,7 @@ impl Watermarks {
 /// The state of a group's queues and intents at one moment.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FeedMark {
-    /// Above the sequence of every earlier change of the group, and below that of every later one.
+    /// At least the sequence of every earlier change of the group, and below that of every later one.
     pub sequence: Timestamp,
     /// Below the commit timestamp of every later change that is captured in the group, or in a range that has left it
     /// since its previous mark.
@@ -72,7 +78,8 @@ pub enum FeedRequest {
     Mark { rank: u8, previous_sequence: Timestamp, watermarks: BTreeMap<TableId, Watermarks> },
     /// Asks whether a node with a rank below `rank` has recently sent `Mark`. Answered by `Outranked`.
     CheckRank { rank: u8 },
-    /// Answered by the highest `Watermarks` that were published to this leader.
+    /// Answered by the highest `Watermarks` that were published to this leader. Their `visible` is 0 unless they are
+    /// [recent](Watermarks::is_recent).
     GetWatermarks { feed_id: TableId },
     /// Waits briefly until [`Watermarks::visible`] has reached `ticket`, which the group issues if it is `None`. It goes
     /// to the root group of the source table. Answered by `Visibility`.

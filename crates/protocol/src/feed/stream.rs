@@ -259,7 +259,8 @@ impl StreamEntry {
 pub enum StreamSeries {
     /// The header and the records of the shard with this index.
     Shard(u16),
-    /// The horizon, and each sample at the position with the value of its `age_ms`.
+    /// The horizon, and each sample at the `age_ms` of the previous one plus the interval of the samples. That is its own
+    /// `age_ms`, unless it follows a longer pause and has the same `delivered`.
     SamplesByAge,
     /// Each sample at the end of its `delivered`.
     SamplesByDelivery,

@@ -190,12 +190,20 @@ impl Consumer {
         let (mut position, page) = match read_page.await {
             Ok(result) => result,
             Err(StreamError::Trimmed) => return Ok((Vec::new(), ShardProgress::Trimmed)),
-            Err(StreamError::Unavailable | StreamError::Archive(_)) => return Ok((Vec::new(), ShardProgress::Open)),
+            Err(StreamError::Unavailable | StreamError::Stalled | StreamError::Archive(_)) => {
+                return Ok((Vec::new(), ShardProgress::Open));
+            }
         };
         for StreamRecord { origin, .. } in &page.records {
             ensure!(origin.get_position() > position, "a shard has {origin:?} after position={position:?}");
             ensure!(origin.timestamp > shard.resolved, "a shard has {origin:?} after resolved={:?}", shard.resolved);
             position = origin.get_position();
+        }
+        if !page.records.is_empty()
+            && rng.u8(..8) == 0
+            && let Ok(last) = reader.find_last_record(position, &self.host).await
+        {
+            ensure!(last == position, "a shard has returned position={position:?}, and has last={last:?} up to it");
         }
         let Some(cursor) = page.next_cursor else { return Ok((page.records, ShardProgress::Ended)) };
         (shard.cursor, shard.resolved) = (Some(cursor), shard.resolved.max(cursor.resolved));

@@ -34,7 +34,10 @@ impl ObjectClient for SimulatedFeedHost {
         let content =
             self.objects.borrow().get(name).cloned().ok_or_else(|| format!("the object {name} is missing"))?;
         let Some(range) = range else { return Ok(content) };
-        self.simulation.count_branch("archived stream records read");
+        // The check of an upload reads one byte.
+        if range.end - range.start > 1 {
+            self.simulation.count_branch("archived stream records read");
+        }
         Ok(content.slice(range.start as usize..range.end as usize))
     }
 

@@ -1,0 +1,356 @@
+//! Reads, trims and archives one shard of a stream in a cluster that answers at once.
+
+use crate::archive::Pass;
+use crate::retention::Retention;
+use crate::stream_table::{StreamResult, StreamTable};
+use crate::watermarks::tests::build_map;
+use crate::*;
+use bytes::Bytes;
+use coppicedb_model::{Direction, Item, Key, KeyRange};
+use coppicedb_protocol::*;
+use futures_util::FutureExt;
+use std::cell::{Cell, RefCell};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+
+const CONFIG: FeedConfig = FeedConfig {
+    batch_interval: Duration::ZERO,
+    round_interval: Duration::ZERO,
+    fast_round_interval: Duration::ZERO,
+    sample_interval: Duration::from_secs(2),
+    object_bytes: 32,
+};
+
+type Callback = Box<dyn FnOnce(&TestCluster)>;
+
+#[derive(Default)]
+struct TestCluster {
+    map: RefCell<Arc<ClusterMap>>,
+    items: RefCell<BTreeMap<Key, Item>>,
+    /// Those of the root group's leader.
+    watermarks: Cell<Watermarks>,
+    /// Those that the leader gets while a request waits.
+    awaited_watermarks: Cell<Watermarks>,
+    is_disk_full: Cell<bool>,
+    /// The objects below the mount point, and those on the volume.
+    objects: RefCell<[BTreeMap<String, Bytes>; 2]>,
+    is_mounted: Cell<bool>,
+    /// The number of uploads after which the volume is unmounted, and whether it returns after the next one.
+    unmount_plan: Cell<Option<(usize, bool)>>,
+    /// Runs after the next answer of the catalog.
+    catalog_callback: RefCell<Option<Callback>>,
+    /// Runs during the next sleep.
+    sleep_callback: RefCell<Option<Callback>>,
+}
+
+fn run_future<T>(future: impl Future<Output = T>) -> T {
+    future.now_or_never().expect("the cluster answers at once")
+}
+
+fn build_position(sequence: u64) -> StreamPosition {
+    StreamPosition::new(Timestamp(sequence), GroupId(1))
+}
+
+fn build_watermarks(delivered: u64, is_recent: bool) -> Watermarks {
+    Watermarks { delivered: Timestamp(delivered), resolved: Timestamp(delivered), visible: Timestamp(is_recent.into()) }
+}
+
+impl TestCluster {
+    fn new(retention_seconds: u64) -> Self {
+        let mut map = build_map(1, None);
+        let location = Location::default();
+        let (deleted_generations, errors, candidates) = Default::default();
+        let owners = vec![1];
+        let archive =
+            StreamArchive { location, local_retention_seconds: 1, deleted_generations, errors, owners, candidates };
+        map.feeds.archive = Some(archive.into());
+        let cluster = Self { is_mounted: true.into(), ..Self::default() };
+        cluster.objects.borrow_mut()[1].insert(format_marker_name(map.cluster_id), Bytes::new());
+        cluster.map.replace(map.into());
+        cluster.change_feed(|feed| {
+            (feed.retention_seconds, feed.start.sequence) = (retention_seconds, Some(Timestamp(0)))
+        });
+        cluster
+    }
+
+    fn get_feed(&self) -> Arc<FeedRecord> {
+        self.get_map().feeds.iterate_feeds().next().unwrap().clone()
+    }
+
+    fn change_feed(&self, change: impl FnOnce(&mut FeedRecord)) {
+        let mut feed = (*self.get_feed()).clone();
+        change(&mut feed);
+        Arc::make_mut(&mut self.map.borrow_mut()).feeds.set_feed(feed.id, Some(feed.into()));
+    }
+
+    /// Stores a record, and publishes its sequence.
+    fn add_record(&self, sequence: u64) {
+        self.watermarks.set(build_watermarks(sequence, true));
+        let (sequence, timestamp) = (Timestamp(sequence), Timestamp(sequence));
+        let origin =
+            ChangeOrigin { group_id: GroupId(1), sequence, timestamp, attempt: None, unix_ms: 0, is_expiry: false };
+        let keys = StreamEntry::Horizon(sequence).to_value().to_item();
+        let record = StreamRecord { origin, event: StreamEvent::Insert, keys, old_image: None, new_image: None };
+        let key = StreamSeries::Shard(0).build_key(self.get_feed().id, origin.get_position());
+        self.items.borrow_mut().insert(key, StreamEntry::Record(record).to_value().to_item());
+    }
+
+    fn store_sample(&self) {
+        run_future(Retention::new(self, CONFIG, &self.get_feed()).store_next_sample()).unwrap();
+    }
+
+    fn get_age_seconds(&self) -> u64 {
+        let table = StreamTable { client: self, feed_id: self.get_feed().id };
+        run_future(table.find_latest_sample()).unwrap().age_ms / 1_000
+    }
+
+    fn sample_for(&self, seconds: u64) {
+        let end_seconds = self.get_age_seconds() + seconds;
+        while self.get_age_seconds() < end_seconds {
+            self.store_sample();
+        }
+    }
+
+    /// Runs the passes that delete what has expired.
+    fn trim_records(&self) {
+        for _ in 0..2 {
+            let feed = self.get_feed();
+            run_future(Retention::new(self, CONFIG, &feed).run_pass(&mut Timestamp(0), &mut true)).unwrap();
+        }
+    }
+
+    /// Returns whether the pass has succeeded.
+    fn move_records(&self) -> bool {
+        let map = self.get_map();
+        let pass = Pass { host: self, config: CONFIG, map: &map, archive: map.feeds.archive.as_ref().unwrap() };
+        run_future(pass.move_shards(&self.get_feed(), &[0])).is_ok()
+    }
+
+    fn call_reader<T>(&self, call: impl AsyncFnOnce(ShardReader<'_, Self>) -> T) -> T {
+        run_future(call(ShardReader { client: self, feed: &self.get_feed(), shard_index: 0 }))
+    }
+
+    /// Returns the sequences of the page that follows the sequence `after`.
+    fn read_sequences(&self, after: u64) -> StreamResult<Vec<u64>> {
+        let cursor = ShardCursor { position: build_position(after), ..ShardCursor::default() };
+        let page = self.call_reader(async |reader| reader.read_page(cursor, 100, self).await)?;
+        Ok(page.records.iter().map(|record| record.origin.sequence.0).collect())
+    }
+
+    fn find_last_sequence(&self, through: u64) -> StreamResult<u64> {
+        let last = self.call_reader(async |reader| reader.find_last_record(build_position(through), self).await)?;
+        Ok(last.get_sequence().0)
+    }
+
+    fn scan_items(&self, range: KeyRange, direction: Direction, max_count: usize) -> Page {
+        let mut items = Vec::from_iter(self.items.borrow().range(range.start..range.end).map(|(_, item)| item.clone()));
+        if direction == Direction::Backward {
+            items.reverse();
+        }
+        Page { is_limit_reached: items.len() >= max_count, items: items.into_iter().take(max_count).collect() }
+    }
+
+    fn execute_feed_request(&self, request: FeedRequest) -> Result<FeedResponse, GroupError> {
+        let mut items = self.items.borrow_mut();
+        Ok(match request {
+            FeedRequest::GetWatermarks { .. } => FeedResponse::Watermarks(self.watermarks.get()),
+            FeedRequest::AwaitVisibility { .. } if self.is_disk_full.get() => return Err(GroupError::DiskFull),
+            FeedRequest::AwaitVisibility { .. } => {
+                FeedResponse::Visibility { ticket: Timestamp(u64::MAX), watermarks: self.awaited_watermarks.get() }
+            }
+            FeedRequest::Store { key, value } => {
+                if items.get(&key).is_none_or(|item| FeedValue::from_item(item).version < value.version) {
+                    items.insert(key, value.to_item());
+                }
+                FeedResponse::Done
+            }
+            FeedRequest::Trim { range } => {
+                items.retain(|key, _| !range.contains(key));
+                FeedResponse::Trimmed { next_key: range.end }
+            }
+            request => panic!("request={request:?}"),
+        })
+    }
+}
+
+impl FeedClient for TestCluster {
+    async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+        Ok(match request {
+            ClientRequest::Read(keys, _) => ClientResponse::Items([self.items.borrow().get(&keys[0]).cloned()].into()),
+            ClientRequest::Query(scan, _) => ClientResponse::Page(self.scan_items(scan.range, scan.direction, 1)),
+            ClientRequest::Catalog(_) => {
+                let response = CatalogResponse::Streams(vec![self.get_feed()]);
+                self.catalog_callback.take().into_iter().for_each(|callback| callback(self));
+                ClientResponse::Catalog(response)
+            }
+            ClientRequest::Job(job) => {
+                let JobRequest::Call { request: GroupRequest::Feed(request), .. } = *job else { unreachable!() };
+                let result = self.execute_feed_request(*request);
+                ClientResponse::Job(JobResponse::Call(result.map(|response| GroupResponse::Feed(response.into()))))
+            }
+            request => panic!("request={request:?}"),
+        })
+    }
+}
+
+impl FeedHost for TestCluster {
+    fn get_node_id(&self) -> NodeId {
+        NodeId(1)
+    }
+
+    fn get_map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    async fn sleep_for(&self, _: Duration) {
+        self.sleep_callback.take().into_iter().for_each(|callback| callback(self));
+    }
+}
+
+impl ObjectClient for TestCluster {
+    fn get_instance_id(&self) -> u64 {
+        1
+    }
+
+    async fn put_object(&self, _: &Location, name: &str, content: Bytes) -> Result<(), String> {
+        let plan = self.unmount_plan.take();
+        self.is_mounted.update(|is_mounted| is_mounted && !matches!(plan, Some((0, _))));
+        self.objects.borrow_mut()[usize::from(self.is_mounted.get())].insert(name.into(), content);
+        match plan {
+            Some((0, should_return)) => self.is_mounted.set(should_return),
+            plan => self.unmount_plan.set(plan.map(|(upload_count, should_return)| (upload_count - 1, should_return))),
+        }
+        Ok(())
+    }
+
+    async fn get_object(&self, _: &Location, name: &str, range: Option<Range<u64>>) -> Result<Bytes, String> {
+        let content = self.objects.borrow()[usize::from(self.is_mounted.get())].get(name).cloned().ok_or("missing")?;
+        Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
+    }
+
+    async fn list_objects(&self, _: &Location, directory: &str) -> Result<Vec<String>, String> {
+        let objects = &self.objects.borrow()[usize::from(self.is_mounted.get())];
+        Ok(objects.keys().filter(|name| name.starts_with(directory)).cloned().collect())
+    }
+
+    async fn delete_object(&self, _: &Location, name: &str) -> Result<(), String> {
+        self.objects.borrow_mut()[usize::from(self.is_mounted.get())].remove(name);
+        Ok(())
+    }
+}
+
+impl PageSource for TestCluster {
+    type Error = StreamError;
+
+    async fn query_range(&self, range: KeyRange, max_count: usize) -> StreamResult<Page> {
+        Ok(self.scan_items(range, Direction::Forward, max_count))
+    }
+
+    fn has_archive(&self) -> bool {
+        true
+    }
+
+    async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
+        self.get_object(&Location::default(), name, Some(range)).await
+    }
+}
+
+#[test]
+fn test_outdated_watermarks_give_records_or_an_error_and_no_empty_page() {
+    let cluster = TestCluster::new(60);
+    [10, 20].into_iter().for_each(|sequence| cluster.add_record(sequence));
+    cluster.store_sample();
+    cluster.add_record(30);
+    assert_eq!(cluster.read_sequences(30), Ok(vec![]));
+    // A new leader has none, or those of a coordinator whose latest round is old.
+    for delivered in [0, 10] {
+        cluster.watermarks.set(build_watermarks(delivered, false));
+        assert_eq!(cluster.read_sequences(10), Ok(vec![20]), "delivered={delivered}");
+        assert_eq!(cluster.read_sequences(20), Err(StreamError::Stalled), "delivered={delivered}");
+    }
+    cluster.awaited_watermarks.set(build_watermarks(30, false));
+    assert_eq!(cluster.read_sequences(20), Ok(vec![30]), "a round completes during the request");
+}
+
+#[test]
+fn test_shard_on_full_disks_has_an_empty_page_only_after_its_last_record() {
+    let cluster = TestCluster::new(60);
+    cluster.add_record(10);
+    cluster.store_sample();
+    cluster.is_disk_full.set(true);
+    cluster.watermarks.take();
+    assert_eq!([0, 10].map(|after| cluster.read_sequences(after)), [Ok(vec![10]), Ok(vec![])]);
+    cluster.add_record(20);
+    cluster.watermarks.take();
+    assert_eq!(cluster.read_sequences(10), Err(StreamError::Stalled));
+}
+
+#[test]
+fn test_paused_pass_applies_no_earlier_retention_to_later_records() {
+    let cluster = TestCluster::new(10);
+    cluster.add_record(10);
+    cluster.sample_for(20);
+    cluster.catalog_callback.replace(Some(Box::new(|cluster| {
+        cluster.change_feed(|feed| feed.retention_seconds = 3_600);
+        cluster.add_record(20);
+        cluster.sample_for(30);
+    })));
+    cluster.trim_records();
+    assert_eq!([0, 10].map(|after| cluster.read_sequences(after)), [Err(StreamError::Trimmed), Ok(vec![20])]);
+}
+
+#[test]
+fn test_stalled_stream_ages_with_one_sample_for_each_pass() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(10);
+    cluster.sample_for(600);
+    assert!(cluster.items.borrow().len() < 15, "item_count={}", cluster.items.borrow().len());
+    let age_seconds = cluster.get_age_seconds();
+    cluster.change_feed(|feed| feed.retention_seconds = 5);
+    cluster.trim_records();
+    assert_eq!((cluster.read_sequences(0), cluster.get_age_seconds()), (Err(StreamError::Trimmed), age_seconds));
+}
+
+#[test]
+fn test_long_pause_of_one_coordinator_does_not_age_the_records_of_another() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(10);
+    cluster.store_sample();
+    cluster.sleep_callback.replace(Some(Box::new(|cluster| {
+        cluster.add_record(20);
+        cluster.store_sample();
+        cluster.watermarks.take();
+    })));
+    cluster.store_sample();
+    assert_eq!(cluster.get_age_seconds(), 4);
+}
+
+#[test]
+fn test_records_stay_if_their_object_is_uploaded_below_the_mount_point() {
+    for should_return in [false, true] {
+        let cluster = TestCluster::new(3_600);
+        (1..=9).for_each(|sequence| cluster.add_record(sequence));
+        cluster.sample_for(10);
+        cluster.unmount_plan.set(Some((1, should_return)));
+        assert!(!cluster.move_records(), "should_return={should_return}");
+        cluster.is_mounted.set(true);
+        assert!(cluster.move_records(), "should_return={should_return}");
+        assert_eq!(cluster.read_sequences(0), Ok(Vec::from_iter(1..=9)), "should_return={should_return}");
+    }
+}
+
+#[test]
+fn test_last_record_is_found_in_the_cluster_in_the_archive_and_after_its_expiry() {
+    let (archived, trimmed) = (TestCluster::new(3_600), TestCluster::new(1));
+    for cluster in [&archived, &trimmed] {
+        [10, 20, 30, 40].into_iter().for_each(|sequence| cluster.add_record(sequence));
+        assert_eq!([5, 10, 15, 99].map(|through| cluster.find_last_sequence(through)), [0, 10, 10, 40].map(Ok));
+        cluster.sample_for(10);
+        cluster.add_record(50);
+    }
+    assert!(archived.move_records());
+    let throughs = [5, 10, 15, 20, 30, 40, 45, 50];
+    assert_eq!(throughs.map(|through| archived.find_last_sequence(through)), [0, 10, 10, 20, 30, 40, 40, 50].map(Ok));
+    trimmed.trim_records();
+    let expected = [Err(StreamError::Trimmed), Ok(40), Ok(40), Ok(50)];
+    assert_eq!([30, 40, 45, 50].map(|through| trimmed.find_last_sequence(through)), expected);
+}
