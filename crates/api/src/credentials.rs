@@ -11,6 +11,28 @@ const SECRET_SETTING: &str = "aws_secret_access_key";
 const TOKEN_SETTING: &str = "aws_session_token";
 const ROLE_SETTING: &str = "role";
 const TABLES_SETTING: &str = "tables";
+/// The settings of AWS's tools that a node skips. None of them restricts a key.
+const CLIENT_SETTINGS: [&str; 10] = [
+    TOKEN_SETTING,
+    "aws_account_id",
+    "aws_security_token",
+    "ca_bundle",
+    "cli_pager",
+    "endpoint_url",
+    "max_attempts",
+    "output",
+    "region",
+    "retry_mode",
+];
+
+/// Who reads a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    /// It only signs, so it skips what it does not know.
+    Client,
+    /// It enforces restrictions, so it refuses a setting that would have no effect.
+    Node,
+}
 
 /// An access key id with its secret.
 #[derive(Clone, PartialEq, Eq)]
@@ -68,16 +90,18 @@ struct Section<'a> {
     session_token: Option<&'a str>,
     role: Option<&'a str>,
     tables: Option<&'a str>,
+    /// The line number and the name of the first of `role` and `tables`.
+    first_restriction: Option<(usize, &'static str)>,
 }
 
 impl Credentials {
-    /// Reads a credentials file. Settings other than the key id, the secret, its token, the role and the tables are skipped.
+    /// Reads a client's credentials file. Settings other than the key id, the secret, its token, the role and the tables are skipped.
     pub fn load(path: &Path) -> Result<Self, CredentialsError> {
-        Self::parse_file(path, &read_text(path)?)
+        Self::parse_file(path, &read_text(path)?, Reader::Client)
     }
 
-    fn parse_file(path: &Path, text: &str) -> Result<Self, CredentialsError> {
-        Self::parse(text).map_err(|reason| CredentialsError::Invalid { path: path.into(), reason })
+    fn parse_file(path: &Path, text: &str, reader: Reader) -> Result<Self, CredentialsError> {
+        Self::parse(text, reader).map_err(|reason| CredentialsError::Invalid { path: path.into(), reason })
     }
 
     /// Returns the keys whose id and secret the unusable `text` still has outside its comments.
@@ -95,12 +119,22 @@ impl Credentials {
         Self { profiles: self.profiles.iter().filter(is_retained).cloned().collect() }
     }
 
-    fn parse(text: &str) -> Result<Self, String> {
+    fn parse(text: &str, reader: Reader) -> Result<Self, String> {
         let mut credentials = Self { profiles: Vec::new() };
-        for Section { name, id, secret, session_token, role, tables } in parse_sections(text)? {
+        for Section { name, id, secret, session_token, role, tables, first_restriction } in
+            parse_sections(text, reader)?
+        {
             let key = match (id, secret) {
                 (Some(id), Some(secret)) => AccessKey { id: id.into(), secret: secret.into() },
-                (None, None) => continue,
+                (None, None) => match first_restriction.filter(|_| reader == Reader::Node) {
+                    Some((line_number, setting)) => {
+                        return Err(format!(
+                            "line {line_number}: {setting} is in a section without a key; put it into the section of \
+                             that key's {ID_SETTING}"
+                        ));
+                    }
+                    None => continue,
+                },
                 (None, _) => return Err(format!("profile {name:?} has no {ID_SETTING}")),
                 (_, None) => return Err(format!("profile {name:?} has no {SECRET_SETTING}")),
             };
@@ -134,6 +168,11 @@ impl Credentials {
         self.profiles.iter().find(|profile| profile.key.id == id).map(|profile| (&profile.key, &profile.permissions))
     }
 
+    /// Returns the permissions of each key.
+    pub fn iterate_permissions(&self) -> impl Iterator<Item = &Permissions> {
+        self.profiles.iter().map(|profile| &profile.permissions)
+    }
+
     /// Returns the token of the key with the given id, if AWS has issued it as a temporary one.
     pub fn find_session_token(&self, id: &str) -> Option<&str> {
         Some(&self.profiles.iter().find(|profile| profile.key.id == id)?.session_token.as_ref()?.0)
@@ -160,7 +199,7 @@ fn iterate_lines(text: &str) -> impl Iterator<Item = &str> {
     text.lines().flat_map(|line| line.split('\r')).map(|line| strip_comment(line).trim())
 }
 
-fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
+fn parse_sections(text: &str, reader: Reader) -> Result<Vec<Section<'_>>, String> {
     let mut sections = Vec::new();
     let mut section = Section { name: "default", ..Section::default() };
     for (line, line_number) in iterate_lines(text).zip(1..) {
@@ -182,8 +221,18 @@ fn parse_sections(text: &str) -> Result<Vec<Section<'_>>, String> {
                 _ if value.parse::<Role>().is_ok_and(|role| role != Role::Admin) => {
                     return Err(format!("line {line_number}: a role must be given as `{ROLE_SETTING} = {value}`"));
                 }
+                // The message omits the name, which can be a part of a secret.
+                name if reader == Reader::Node && !CLIENT_SETTINGS.contains(&name) => {
+                    return Err(format!(
+                        "line {line_number}: unknown setting; a node takes {ID_SETTING}, {SECRET_SETTING}, \
+                         {ROLE_SETTING} and {TABLES_SETTING}"
+                    ));
+                }
                 _ => continue,
             };
+            if [ROLE_SETTING, TABLES_SETTING].contains(&setting) {
+                section.first_restriction.get_or_insert((line_number, setting));
+            }
             let is_word = !value.is_empty() && value.bytes().all(|byte| byte.is_ascii_graphic());
             if !is_word && setting != TABLES_SETTING {
                 return Err(format!("line {line_number}: {setting} must be printable ASCII without spaces"));
@@ -220,7 +269,7 @@ pub struct CredentialStore {
 impl CredentialStore {
     /// Loads the file at `path`.
     pub fn open(path: &Path) -> Result<Self, CredentialsError> {
-        let current = Mutex::new(Arc::new(Credentials::load(path)?));
+        let current = Mutex::new(Arc::new(Credentials::parse_file(path, &read_text(path)?, Reader::Node)?));
         Ok(Self { path: path.into(), current, unusable_text_hash: Mutex::default(), version: AtomicU64::new(0) })
     }
 
@@ -230,7 +279,7 @@ impl CredentialStore {
     /// text, since a single one can read a file that is being rewritten.
     pub fn reload_file(&self) -> Result<bool, CredentialsError> {
         let text = read_text(&self.path)?;
-        let result = Credentials::parse_file(&self.path, &text);
+        let result = Credentials::parse_file(&self.path, &text, Reader::Node);
         let text_hash = result.is_err().then(|| xxhash_rust::xxh3::xxh3_64(text.as_bytes()));
         let mut previous_hash = self.unusable_text_hash.lock().unwrap_or_else(PoisonError::into_inner);
         if std::mem::replace(&mut *previous_hash, text_hash) == text_hash
@@ -300,6 +349,31 @@ mod tests {
             let names = ["game-", "game-items", "chat", "game", "my-game-items", "chats", "Chat"];
             let permitted_names = Vec::from_iter(names.into_iter().filter(|name| permissions.can_use_table(name)));
             assert_eq!(permitted_names, names[..3], "line={line:?}");
+        }
+    }
+
+    #[test]
+    fn test_node_refuses_a_file_with_a_setting_that_it_would_ignore() {
+        let restriction = "role = read-only\ntables = chat-*\n";
+        for (content, expected_reason) in [
+            (format!("{CLEAN_FILE}[default]\n{restriction}"), "line 5: role is in a section without a key"),
+            (format!("{CLEAN_FILE}[profile default]\ntables = chat"), "line 5: tables is in a section without a key"),
+            (format!("{restriction}{CLEAN_FILE}"), "line 1: role is in a section without a key"),
+            (format!("[DEFAULT]\n{restriction}{CLEAN_FILE}"), "line 2: role is in a section without a key"),
+            (format!("{CLEAN_FILE}roles = readonly"), "line 4: unknown setting"),
+            (format!("{CLEAN_FILE}read_only = true"), "line 4: unknown setting"),
+            (format!("{CLEAN_FILE}talbes = chat-*"), "line 4: unknown setting"),
+            (format!("{CLEAN_FILE}hunter2="), "line 4: unknown setting"),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(file.path(), format!("{CLEAN_FILE}Region = eu-west-1\n[sso]\noutput = json")).unwrap();
+            let store = CredentialStore::open(file.path()).unwrap();
+            fs::write(file.path(), &content).unwrap();
+            for result in [store.reload_file().map(drop), CredentialStore::open(file.path()).map(drop)] {
+                let message = result.expect_err(&content).to_string();
+                assert!(message.contains(expected_reason) && !message.contains("hunter2"), "message={message}");
+            }
+            assert!(Credentials::load(file.path()).is_ok(), "a client refuses content={content:?}");
         }
     }
 
