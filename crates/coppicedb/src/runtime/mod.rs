@@ -12,6 +12,7 @@
 //! | `prefetch`, `prefetch-scan` | Several threads that wait for reads from the disk, while the data exceeds the page cache |
 //! | main | Accepts and balances connections, reloads credentials and handles signals |
 
+mod admin_slots;
 mod advertised_address;
 mod api_certificate;
 mod api_thread;

@@ -11,15 +11,33 @@ use super::stream_archive::{StreamArchiveRequest, set_stream_archive};
 use super::{console, metrics};
 use crate::report::StatusWithBackup;
 use coppicedb_api::{OtherRequest, OtherResponse, Permissions, Role};
-use coppicedb_backup::{BackupError, Request as BackupRequest};
+use coppicedb_backup::{BackupError, Request as BackupRequest, SalvageStep};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
 use coppicedb_rpc::InitTokenDigest;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 /// HTTP's "Precondition Required".
 pub const INIT_TOKEN_REQUIRED_STATUS: u16 = 428;
 const MAX_ADMIN_BODY_BYTES: usize = 64 << 10;
+/// The only operation whose body, with the items of a salvage, has the limit of any HTTP body.
+const SALVAGE_STEP_OPERATION: &str = "salvage_step";
+/// Every other operation needs an admin.
+const READ_ONLY_OPERATIONS: [&str; 13] = [
+    "activity",
+    "backup_status",
+    "export_status",
+    "health",
+    "history",
+    "hot_keys",
+    "job_status",
+    "status",
+    "table_size",
+    "time",
+    "tree",
+    "tree_outline",
+    "tree_summary",
+];
 const STOPPING_MESSAGE: &str = "the node is stopping";
 
 #[allow(clippy::large_enum_variant, reason = "requests are rare, and never stored")]
@@ -29,6 +47,13 @@ enum OperatorRequest {
     IndexCheck(IndexCheckRequest),
     History(HistoryRequest),
     StreamArchive(StreamArchiveRequest),
+}
+
+/// It is decoded directly, because a tree of JSON values can take a hundred times the size of its text.
+#[derive(Deserialize)]
+struct SalvageStepBody {
+    job_id: u64,
+    step: SalvageStep,
 }
 
 pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, request: OtherRequest<'_>) -> OtherResponse {
@@ -78,12 +103,22 @@ async fn serve_admin_route(
     if http_request.method != "POST" {
         return Ok(create_error_response(405, "an admin request must use POST"));
     }
-    let (request, token_digest) = match parse_admin_request(operation, http_request.body) {
+    let canonical_name = operation.replace('-', "_");
+    let required_role = get_required_role(&canonical_name);
+    permissions.require_role(required_role, operation)?;
+    if canonical_name == SALVAGE_STEP_OPERATION {
+        permissions.require_all_tables(operation)?;
+    }
+    let _slot = match shared.admin_slots.acquire_slot(&permissions.key_id, required_role).await {
+        Ok(slot) => slot,
+        Err(message) => return Ok(create_error_response(503, &message)),
+    };
+    let (request, token_digest) = match parse_admin_request(&canonical_name, http_request.body) {
         Ok(parsed) => parsed,
         Err(error) => return Ok(create_error_response(400, &format!("the admin request is invalid: {error}"))),
     };
-    check_permissions(permissions, &request, operation)?;
-    let audit_subject = describe_change(&request);
+    check_tables(permissions, &request, operation)?;
+    let audit_subject = describe_change(&request).filter(|_| required_role == Role::Admin);
     if let Some(subject) = &audit_subject {
         audit_log.log_change(&permissions.key_id, operation, subject, id);
     }
@@ -98,8 +133,7 @@ async fn serve_admin_route(
 }
 
 /// A key that is limited to some tables can make only requests about one of them, and those that reveal no table.
-fn check_permissions(permissions: &Permissions, request: &OperatorRequest, operation: &str) -> Result<(), String> {
-    permissions.require_role(get_required_role(request), operation)?;
+fn check_tables(permissions: &Permissions, request: &OperatorRequest, operation: &str) -> Result<(), String> {
     match request {
         OperatorRequest::Admin(AdminRequest::Health | AdminRequest::Time) => Ok(()),
         OperatorRequest::Admin(request) if let Some(name) = request.get_table_name() => permissions.require_table(name),
@@ -112,7 +146,6 @@ fn check_permissions(permissions: &Permissions, request: &OperatorRequest, opera
 /// is left out.
 fn describe_change(request: &OperatorRequest) -> Option<String> {
     match request {
-        _ if get_required_role(request) == Role::ReadOnly => None,
         OperatorRequest::Admin(request) => Some(format!("{request:?}")),
         OperatorRequest::Backup(BackupRequest::SalvageStep { .. }) => None,
         OperatorRequest::Backup(
@@ -174,37 +207,20 @@ fn check_init_token(
     }
 }
 
-/// A request that is not listed here needs an admin.
-fn get_required_role(request: &OperatorRequest) -> Role {
-    match request {
-        OperatorRequest::Backup(
-            BackupRequest::BackupStatus | BackupRequest::JobStatus | BackupRequest::ExportStatus,
-        )
-        | OperatorRequest::History(_)
-        | OperatorRequest::Admin(
-            AdminRequest::Health
-            | AdminRequest::Status
-            | AdminRequest::Tree { .. }
-            | AdminRequest::TreeSummary { .. }
-            | AdminRequest::TreeOutline { .. }
-            | AdminRequest::HotKeys { .. }
-            | AdminRequest::Activity
-            | AdminRequest::TableSize { .. }
-            | AdminRequest::Time,
-        ) => Role::ReadOnly,
-        _ => Role::Admin,
-    }
+fn get_required_role(operation: &str) -> Role {
+    if READ_ONLY_OPERATIONS.contains(&operation) { Role::ReadOnly } else { Role::Admin }
 }
 
 /// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty. Also returns the
 /// digest of the parameter `init_token`.
 fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(OperatorRequest, Option<InitTokenDigest>)> {
-    let operation = operation.replace('-', "_");
-    // The items of a salvage have the limit of any HTTP body.
-    let is_within_limit = body.len() <= MAX_ADMIN_BODY_BYTES || operation == "salvage_step";
-    anyhow::ensure!(is_within_limit, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
+    if operation == SALVAGE_STEP_OPERATION {
+        let SalvageStepBody { job_id, step } = serde_json::from_slice(body)?;
+        return Ok((OperatorRequest::Backup(BackupRequest::SalvageStep { job_id, step }), None));
+    }
+    anyhow::ensure!(body.len() <= MAX_ADMIN_BODY_BYTES, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
-    let is_backup_request = BackupRequest::OPERATIONS.contains(&operation.as_str());
+    let is_backup_request = BackupRequest::OPERATIONS.contains(&operation);
     let (is_index_check, is_history) = (operation == "check_index", operation == "history");
     let is_stream_archive = operation == "set_stream_archive";
     fields.insert("operation".into(), operation.into());

@@ -1,5 +1,6 @@
 //! What the threads of a process share. Everything here is either a mailbox or changes rarely.
 
+use super::admin_slots::AdminSlots;
 use super::api_certificate::ApiCertificate;
 use super::history::History;
 use super::mailbox::Mailbox;
@@ -165,6 +166,7 @@ pub struct SharedState {
     pub api_certificate: Option<Arc<ApiCertificate>>,
     pub slow_request_filter: Option<SlowRequestFilter>,
     pub history: Mutex<History>,
+    pub admin_slots: AdminSlots,
     /// Its clock is the time since `started_at`.
     pub budget: Budget,
 }
@@ -194,6 +196,7 @@ impl SharedState {
             api_certificate: None,
             slow_request_filter: None,
             history: Mutex::default(),
+            admin_slots: AdminSlots::default(),
             budget: Budget::default(),
         }
     }

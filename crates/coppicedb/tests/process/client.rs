@@ -80,6 +80,16 @@ impl Client {
         Some((response.status().as_u16(), serde_json::from_slice(&response.body_mut().read_to_vec().ok()?).unwrap()))
     }
 
+    /// Sends a signed request to `/admin/OPERATION`, and returns its status.
+    pub fn send_admin_request(&self, operation: &str, body: &str) -> u16 {
+        let (url, path) = (&self.urls[self.url_index], format!("/admin/{operation}"));
+        let mut signer = Signer::new(self.access_key.clone().expect("the client has a key"), "us-east-1");
+        let headers = [("host", url.trim_start_matches("http://"))];
+        let signature = signer.sign_request("POST", &path, &headers, body.as_bytes(), SystemTime::now());
+        let request = self.agent.post(format!("{url}{path}")).header("x-amz-date", signature.timestamp);
+        request.header("authorization", signature.authorization).send(body).unwrap().status().as_u16()
+    }
+
     /// Retries until the call succeeds or fails permanently. The error is the name of its type.
     pub fn call_operation(&mut self, operation: &str, body: &Value) -> Result<Value, String> {
         self.send_tries(operation, body, fastrand::u128(..), 1)

@@ -192,6 +192,11 @@ fn test_roles_limit_what_a_key_may_do() {
             assert_eq!(client.call_operation(operation, &input).map(drop), expected_result, "{operation}, {index}");
         }
     }
+    // The role is checked before the body is parsed.
+    for operation in ["salvage_step", "salvage-step", "drain_node"] {
+        let statuses = clients.each_ref().map(|client| client.send_admin_request(operation, r#"{"step":[{"":0}]}"#));
+        assert_eq!(statuses, [400, 403, 403], "operation={operation}");
+    }
     let options = format!("--endpoint {} --credentials-file", cluster.nodes[0].api_url);
     cluster.sandbox.expect_success(&format!("status {options} read-only"));
     cluster.sandbox.expect_failure(&format!("admin remove-node 1 {options} read-write"), "requires role=admin");

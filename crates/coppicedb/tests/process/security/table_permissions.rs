@@ -152,3 +152,10 @@ fn test_audit_log_names_the_key_of_each_change_despite_a_flood_of_denials() {
     let line_count = log.matches(r#"audit: request denied key_id="UNKNOWN\"""#).count();
     assert!((99..=max_line_count).contains(&line_count), "line_count={line_count}");
 }
+
+#[test]
+fn test_large_admin_body_of_a_key_with_tables_is_not_parsed() {
+    let (_cluster, admin_client, chat_client) = start_cluster();
+    let body = format!(r#"{{"step":[{}{{}}]}}"#, r#"{"":0},"#.repeat(20_000));
+    assert_eq!([admin_client, chat_client].map(|client| client.send_admin_request("salvage_step", &body)), [400, 403]);
+}
