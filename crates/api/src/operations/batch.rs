@@ -2,7 +2,8 @@
 //!
 //! Invariant: a write is reported as unprocessed only if it was not and will not be applied. Callers send unprocessed
 //! writes again as a new call, which nothing would deduplicate. One unknown outcome therefore fails the whole batch:
-//! the SDK retries it as the same call, and each write that was applied is recognized by its identity.
+//! the SDK retries it as the same call, and each write that was applied is recognized by its identity. Any other error
+//! fails the batch only if none of its writes was applied, by this try or by an earlier one.
 
 use super::call::{Call, Usage, derive_identity, require_distinct_keys};
 use super::decoding::{
@@ -13,7 +14,7 @@ use super::expression_memory::ExpressionMemory;
 use super::read::get_item_size;
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
-use coppicedb_model::{ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
+use coppicedb_model::{Condition, ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{ItemWrite, ReturnedItems};
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -23,6 +24,7 @@ use std::collections::BTreeMap;
 const MAX_READ_COUNT: usize = 100;
 const MAX_WRITE_COUNT: usize = 25;
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
+const FALSE_CONDITION: &str = "attribute_exists(a) AND attribute_not_exists(a)";
 const DUPLICATE_KEY_MESSAGE: &str = "Provided list of item keys contains duplicates";
 
 #[derive(Deserialize)]
@@ -210,6 +212,7 @@ impl<B: Backend> Call<'_, B> {
         let has_one_table = tables.len() == 1;
         let mut batches = Vec::new();
         let mut writes = Vec::new();
+        let mut index_key_error = None;
         for (reference, requests) in tables {
             let elements = requests.into_elements("the write requests of a table", 1)?;
             require_range("number of writes in RequestItems", writes.len() + elements.len(), 1..=MAX_WRITE_COUNT)?;
@@ -219,7 +222,7 @@ impl<B: Backend> Call<'_, B> {
             for request in &elements {
                 let (key, kind) = match (&request.put_request, &request.delete_request) {
                     (Some(PutRequest { item }), None) => {
-                        table.validate_index_keys(item)?;
+                        index_key_error = index_key_error.or_else(|| table.validate_index_keys(item).err());
                         (table.build_item_key(item)?, WriteKind::Put(item.clone()))
                     }
                     (None, Some(DeleteRequest { key })) => (table.build_lookup_key(key)?, WriteKind::Delete),
@@ -234,6 +237,15 @@ impl<B: Backend> Call<'_, B> {
             require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_KEY_MESSAGE)?;
             batches.push(TableBatch { reference, table_id: table.id, elements });
         }
+        if let Some(error) = &index_key_error {
+            if !(self.request.is_possible_retry() && self.is_table_cache_bypassed()) {
+                return Err(error.clone());
+            }
+            // An earlier try can predate the index. A write with a false condition returns the result of that try, or
+            // else is rejected and keeps it from applying.
+            let condition = Condition::parse(FALSE_CONDITION, "")?;
+            writes.iter_mut().for_each(|write| write.action.condition = Some(condition.clone()));
+        }
 
         let identity = self.compute_identity();
         let submit_write = |(index, write)| self.submit_write(write, derive_identity(identity, index));
@@ -245,8 +257,24 @@ impl<B: Backend> Call<'_, B> {
         if self.request.can_have_other_requests() && (1..results.len()).contains(&dropped_errors.len()) {
             return Err(dropped_errors[0].clone().into_unknown_outcome());
         }
-        // After a write to another table, a dropped table cannot fail the batch: that would claim that nothing applied.
-        check_results(&results, |kind| matches!(kind, ErrorKind::Refused | ErrorKind::TableDropped))?;
+        // A dropped table, or an index that only a leader knows, cannot fail the batch after another write: that would
+        // claim that nothing applied.
+        let is_rejection = |kind| matches!(kind, ErrorKind::Validation | ErrorKind::ConditionalCheckFailed);
+        let is_unprocessed = |kind| is_rejection(kind) || matches!(kind, ErrorKind::Refused | ErrorKind::TableDropped);
+        if let Err(error) = check_results(&results, is_unprocessed) {
+            if !is_unprocessed(error.kind) {
+                return Err(error);
+            }
+            let mut errors = results.into_iter().filter_map(Result::err);
+            let rejection = index_key_error.or_else(|| errors.find(|error| error.kind == ErrorKind::Validation));
+            return Err(match rejection.unwrap_or(error) {
+                // That is the recorded result of an earlier try, whose index has been deleted since.
+                error if error.kind == ErrorKind::ConditionalCheckFailed => {
+                    ApiError::from_invalid_input("an earlier attempt of this call had an invalid index key")
+                }
+                error => error,
+            });
+        }
         let mut results = results.into_iter();
         begin_member(output, "UnprocessedItems").push(b'{');
         for TableBatch { reference, table_id, mut elements } in batches {

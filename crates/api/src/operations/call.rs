@@ -108,6 +108,11 @@ impl<'a, B: Backend> Call<'a, B> {
         true
     }
 
+    /// Returns whether this execution resolves names through the catalog, and so is the last.
+    pub fn is_table_cache_bypassed(&self) -> bool {
+        self.is_cache_bypassed
+    }
+
     /// Returns the identity of this try. All tries of the SDK call share its `id`.
     pub fn compute_identity(&self) -> CallIdentity {
         let Request { invocation_id, target, body, .. } = self.request;

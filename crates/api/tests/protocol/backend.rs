@@ -1,7 +1,7 @@
 //! A backend that keeps one node's data in memory, records its requests and fails the ones that a test selects.
 
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
-use coppicedb_model::{Change, Direction, Item, Key, TableId};
+use coppicedb_model::{Change, Direction, Item, Key, TableId, WriteFailure};
 use coppicedb_protocol::*;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -48,7 +48,20 @@ impl MemoryBackend {
 
     fn evaluate_write(&self, write: &ItemWrite) -> Result<Change, WriteRejection> {
         let current = self.items.borrow().get(&write.key).cloned();
-        let result = write.action.evaluate(current.as_ref());
+        let result = write.action.evaluate(current.as_ref()).and_then(|change| {
+            let catalog = self.catalog.borrow();
+            let mut indexes = catalog
+                .tables
+                .get(&TableId::from_key(&write.key))
+                .into_iter()
+                .flat_map(|table| &table.settings.indexes);
+            if let Change::Put(item) = &change {
+                indexes
+                    .try_for_each(|index| index.schema.validate_item(&index.name, item))
+                    .map_err(|error| WriteFailure::Invalid(error.to_string()))?;
+            }
+            Ok(change)
+        });
         result.map_err(|failure| WriteRejection {
             failure,
             item: current.filter(|_| write.returned_items.old_on_failure),

@@ -75,6 +75,39 @@ fn test_dropped_table_does_not_hide_applied_writes() {
 }
 
 #[test]
+fn test_write_that_only_its_leader_finds_invalid_does_not_hide_other_writes() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.freeze_map();
+        let index = json!({
+            "IndexName": "offers",
+            "KeySchema": [{ "AttributeName": "price", "KeyType": "HASH" }],
+            "Projection": { "ProjectionType": "KEYS_ONLY" },
+        });
+        let update = json!({
+            "TableName": TABLE,
+            "AttributeDefinitions": [{ "AttributeName": "price", "AttributeType": "N" }],
+            "GlobalSecondaryIndexUpdates": [{ "Create": index }],
+        });
+        fixture.call_successfully("UpdateTable", update).await;
+        fixture.advance_stale_map();
+        let mut requests = build_puts(3);
+        requests[0]["PutRequest"]["Item"]["price"] = json!({ "S": "unknown" });
+        let input = json!({ "RequestItems": { TABLE: requests } });
+
+        let refusal = Some(ClientError::Refused("overload".into()));
+        inject_errors(&fixture, vec![None, refusal.clone(), refusal.clone()]);
+        fixture.call_operation("BatchWriteItem", input.clone()).await.assert_error("ValidationException", "price");
+        inject_errors(&fixture, vec![None, refusal, Some(ClientError::Unknown("deadline".into()))]);
+        fixture.call_operation("BatchWriteItem", input.clone()).await.assert_error("InternalServerError", "deadline");
+        let unprocessed = fixture.call_successfully("BatchWriteItem", input).await["UnprocessedItems"].take();
+        assert_eq!((&unprocessed, fixture.items.borrow().len()), (&json!({ TABLE: [requests[0]] }), 2));
+        let response = fixture.call_operation("BatchWriteItem", json!({ "RequestItems": unprocessed })).await;
+        response.assert_error("ValidationException", "price");
+    });
+}
+
+#[test]
 fn test_invalid_batch_applies_nothing() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;

@@ -2,6 +2,7 @@
 
 mod backup;
 mod bank;
+mod batch_retries;
 mod calls;
 mod canceled_tokens;
 mod catch_up;
