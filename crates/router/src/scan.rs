@@ -20,20 +20,48 @@ use std::time::Duration;
 const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// A Query can end early once its answered requests have taken this long.
 const MIN_QUERY_WORK: Duration = Duration::from_secs(1);
-/// What a request takes beyond its execution and this time is attributed to an outage.
+/// A request that takes longer than its execution and this time is attributed to an outage.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The search for the first item starts after this many ranges without one.
 const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
 const MAX_SEARCH_WIDTH: usize = 256;
 
+/// The time that the answered requests of a page would have taken without outages.
+#[derive(Default)]
+struct Work {
+    /// It omits the round trips of the delayed requests.
+    measured_duration: Duration,
+    delayed_count: u32,
+    /// Stands in for the round trip of each delayed request, so that a link that is always slow still counts.
+    min_round_trip: Option<Duration>,
+}
+
+impl Work {
+    fn add_request(&mut self, duration: Duration, execution_duration: Duration) {
+        let round_trip = duration.saturating_sub(execution_duration);
+        self.min_round_trip = Some(round_trip.min(self.min_round_trip.unwrap_or(MAX_ROUND_TRIP)));
+        if round_trip > MAX_ROUND_TRIP {
+            self.measured_duration += execution_duration;
+            self.delayed_count += 1;
+        } else {
+            self.measured_duration += duration;
+        }
+    }
+
+    fn estimate_duration(&self) -> Duration {
+        self.measured_duration + self.min_round_trip.unwrap_or_default() * self.delayed_count
+    }
+}
+
 pub(crate) struct Scan {
     items: Vec<Item>,
     /// The range and the limits that are left.
     request: ScanRequest,
     deadline: MonotonicTime,
-    /// The page cannot end early before answered requests have taken this much more time.
+    /// The page cannot end early before answered requests have taken this long.
     required_work: Duration,
+    work: Work,
     /// The time of the latest result, or of the start.
     progress_at: MonotonicTime,
     empty_range_count: usize,
@@ -50,6 +78,7 @@ impl Scan {
             request,
             deadline,
             required_work: Duration::ZERO,
+            work: Work::default(),
             progress_at: step.now,
             empty_range_count: 0,
             searched_ranges,
@@ -63,8 +92,7 @@ impl Scan {
     pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
         let duration = step.now - std::mem::replace(&mut self.progress_at, step.now);
         if let Ok(GroupResponse::Page { execution_duration: Some(execution_duration), .. }) = result {
-            self.required_work =
-                self.required_work.saturating_sub(duration.min(execution_duration.saturating_add(MAX_ROUND_TRIP)));
+            self.work.add_request(duration, execution_duration);
         }
         match (request, result) {
             (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
@@ -100,12 +128,16 @@ impl Scan {
             return self.finish_page(items, true);
         }
         self.items.extend(items);
-        let margin = if self.required_work.is_zero() { DEADLINE_MARGIN / 2 } else { Duration::ZERO };
+        let margin = if self.has_required_work() { DEADLINE_MARGIN / 2 } else { Duration::ZERO };
         self.read_range(step, step.now + (self.deadline - step.now - margin))
     }
 
+    fn has_required_work(&self) -> bool {
+        self.work.estimate_duration() >= self.required_work
+    }
+
     fn should_end_early(&self, step: &Step<'_>) -> bool {
-        self.required_work.is_zero() && step.now + DEADLINE_MARGIN >= self.deadline
+        self.has_required_work() && step.now + DEADLINE_MARGIN >= self.deadline
     }
 
     fn read_range(&self, step: &mut Step<'_>, deadline: MonotonicTime) -> Transition {

@@ -32,8 +32,17 @@ fn start_page(create_request: fn(ScanRequest, TryNumber) -> ClientRequest, direc
 
 /// Answers each round in reverse order, until the page is complete. The ranges that `has_item` selects have one item.
 fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
+    read_delayed_page(fixture, has_item, std::iter::repeat(ROUND_TRIP_MS))
+}
+
+/// Like [`read_page`], with the duration of each round in `round_trips_ms`.
+fn read_delayed_page(
+    fixture: &mut Fixture,
+    has_item: impl Fn(u16) -> bool,
+    mut round_trips_ms: impl Iterator<Item = u64>,
+) -> Page {
     loop {
-        fixture.advance_time(ROUND_TRIP_MS);
+        fixture.advance_time(round_trips_ms.next().unwrap());
         for sent in std::mem::take(&mut fixture.transport.requests).into_iter().rev() {
             let GroupRequest::Scan(ScanRequest { range, direction, max_item_count, .. }) = &sent.request else {
                 panic!()
@@ -125,4 +134,18 @@ fn test_late_query_ends_early_after_contention_but_not_after_an_outage() {
 fn test_query_of_more_ranges_than_fit_its_deadline_ends_with_the_items_so_far() {
     let page = read_page(&mut start_page(ClientRequest::Query, Direction::Forward), |_| true);
     assert_eq!(page, Page { items: (0..60).map(create_item).collect(), is_limit_reached: true });
+}
+
+#[test]
+fn test_repeated_short_outages_do_not_shorten_a_query() {
+    let round_trips_ms = [600, 0].repeat(6).into_iter().chain(std::iter::repeat(0));
+    let page = read_delayed_page(&mut start_page(ClientRequest::Query, Direction::Forward), |_| true, round_trips_ms);
+    assert_eq!(page.items.len(), usize::from(RANGE_COUNT));
+}
+
+#[test]
+fn test_query_over_a_link_that_is_always_slow_ends_with_the_items_so_far() {
+    let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
+    let page = read_delayed_page(&mut fixture, |_| true, std::iter::repeat(300));
+    assert_eq!(page, Page { items: (0..10).map(create_item).collect(), is_limit_reached: true });
 }
