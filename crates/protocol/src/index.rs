@@ -12,6 +12,17 @@ pub const MAX_LOCAL_INDEX_COUNT: usize = 5;
 pub const MAX_INDEX_KEY_ATTRIBUTE_COUNT: usize = 4;
 /// DynamoDB's limit on the `NonKeyAttributes` of all indexes of a table.
 const MAX_INCLUDED_ATTRIBUTE_COUNT: usize = 100;
+/// An error quotes at most this much of an invalid name.
+const MAX_QUOTED_BYTES: usize = 256;
+
+/// The error is a message for the client.
+pub fn validate_index_name(name: &str) -> Result<(), String> {
+    if is_valid_table_name(name) {
+        return Ok(());
+    }
+    let name = &name[..name.floor_char_boundary(MAX_QUOTED_BYTES)];
+    Err(format!("IndexName must be 3 to 255 characters of [a-zA-Z0-9_.-]: {name:?}"))
+}
 
 /// One secondary index. The controller gives it a feed, which holds its entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,9 +56,8 @@ impl IndexRecord {
         let attributes: Vec<_> = self.schema.iterate_attributes().collect();
         let is_repeated =
             |&(index, key): &(usize, &&KeyAttribute)| attributes[..index].iter().any(|other| other.name == key.name);
-        Err(if !is_valid_table_name(name) {
-            format!("IndexName must be 3 to 255 characters of [a-zA-Z0-9_.-]: {name:?}")
-        } else if !(1..=max_count).contains(&hash_attributes.len()) || sort_attributes.len() > max_count {
+        validate_index_name(name)?;
+        Err(if !(1..=max_count).contains(&hash_attributes.len()) || sort_attributes.len() > max_count {
             format!("the KeySchema of index {name} needs a HASH key, and can have {max_count} of each key type")
         } else if let Some((_, key)) = attributes.iter().enumerate().find(is_repeated) {
             format!("the KeySchema of index {name} repeats the attribute {:?}", key.name)

@@ -3,8 +3,8 @@
 use std::io;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The largest payload of a frame.
-pub const MAX_FRAME_SIZE_BYTES: usize = 64 << 20;
+/// The largest payload of a frame. This release sends at most 35 MB, but 0.2.0 could log an entry of 97 MB.
+pub const MAX_FRAME_SIZE_BYTES: usize = 104 << 20;
 
 pub(crate) const HEADER_SIZE_BYTES: usize = 8;
 

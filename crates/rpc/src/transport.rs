@@ -25,7 +25,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until};
 
 /// A peer that falls further behind is disconnected.
-const MAX_QUEUE_SIZE_BYTES: usize = 2 * MAX_FRAME_SIZE_BYTES;
+const MAX_QUEUE_SIZE_BYTES: usize = 128 << 20;
 /// A peer with this many unwritten bytes is backlogged.
 const BACKLOG_SIZE_BYTES: usize = 32 << 20;
 /// Dials beyond a burst of `DIAL_BURST_COUNT` start this far apart.

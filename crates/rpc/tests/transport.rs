@@ -167,6 +167,16 @@ async fn test_full_send_queue_is_reported_as_disconnect() {
     assert_eq!(endpoints[1].frames, []);
 }
 
+/// Release 0.2.0 logged a refusal that quoted a request of 16 MB with six bytes for each of its own.
+#[tokio::test]
+async fn test_frame_holds_the_largest_log_entry_of_earlier_releases() {
+    let mut endpoints = create_pair([None, None]).await;
+    send_frame(&mut endpoints, 0, 1, &vec![0; (6 * 16 + 1) << 20]);
+    send_frame(&mut endpoints, 0, 1, b"next");
+    poll_until(&mut endpoints, |all| all[1].frames.len() == 2 || !all[0].disconnects.is_empty()).await;
+    assert_eq!(endpoints[1].frames.len(), 2);
+}
+
 #[tokio::test]
 async fn test_malformed_handshake_is_closed() {
     let endpoint = create_endpoint("127.0.0.1:0", None).await;

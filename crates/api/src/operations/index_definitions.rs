@@ -5,7 +5,7 @@ use super::table::{AttributeDefinition, KeyRole, KeySchemaElement, MAX_KEY_NAME_
 use crate::TableStatistics;
 use crate::error::{ApiError, ApiResult};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute};
-use coppicedb_protocol::{IndexRecord, MAX_INDEX_KEY_ATTRIBUTE_COUNT, TableChange};
+use coppicedb_protocol::{IndexRecord, MAX_INDEX_KEY_ATTRIBUTE_COUNT, TableChange, validate_index_name};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -75,6 +75,7 @@ impl ProjectionInput {
 
 impl IndexInput {
     pub fn into_record(self, is_local: bool, definitions: &[AttributeDefinition]) -> ApiResult<IndexRecord> {
+        validate_index_name(&self.index_name).map_err(ApiError::from_invalid_input)?;
         let elements = self.key_schema.into_elements("KeySchema", 1)?;
         let hash_count = elements.iter().take_while(|element| element.key_type == KeyRole::Hash).count();
         if elements[hash_count..].iter().any(|element| element.key_type == KeyRole::Hash) {
@@ -119,6 +120,7 @@ pub(super) fn build_index_changes(
                 return Err(ApiError::from_invalid_input(message));
             }
         };
+        validate_index_name(&name).map_err(ApiError::from_invalid_input)?;
         if names.contains(&name) {
             let message = format!("Only one global secondary index update per index is allowed simultaneously: {name}");
             return Err(ApiError::from_invalid_input(message));

@@ -140,3 +140,24 @@ fn test_catalog_is_needed_only_for_a_table_missing_from_the_map() {
         fixture.put_item(build_key("a", 1), json!({})).await;
     });
 }
+
+#[test]
+fn test_invalid_index_name_reaches_no_catalog() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let name = "\u{7f}".repeat(100_000);
+        let key_schema = json!([{ "AttributeName": "price", "KeyType": "HASH" }]);
+        let throughput = json!({ "ReadCapacityUnits": 1, "WriteCapacityUnits": 1 });
+        fixture.requests.take();
+        for update in [
+            json!({ "Create": { "IndexName": name, "KeySchema": key_schema, "Projection": { "ProjectionType": "ALL" } } }),
+            json!({ "Update": { "IndexName": name, "ProvisionedThroughput": throughput } }),
+            json!({ "Delete": { "IndexName": name } }),
+        ] {
+            let definitions = json!([{ "AttributeName": "price", "AttributeType": "N" }]);
+            let input = json!({ "AttributeDefinitions": definitions, "GlobalSecondaryIndexUpdates": [update] });
+            fixture.call_table("UpdateTable", input).await.assert_error("ValidationException", "IndexName must be");
+        }
+        assert!(fixture.requests.borrow().is_empty());
+    });
+}

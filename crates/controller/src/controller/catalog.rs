@@ -22,6 +22,8 @@ use std::{ops::Bound, sync::Arc};
 const MAX_TABLE_COUNT: usize = 10_000;
 /// A node can receive the whole catalog in one message.
 const MAX_CATALOG_BYTES: usize = 24 << 20;
+/// A longer refusal is truncated, because it is logged and can quote its request.
+const MAX_REFUSAL_BYTES: usize = 2_048;
 
 /// An executed `Delete` whose reply waits briefly for the name to become free.
 pub(super) struct PendingDeletion {
@@ -107,7 +109,7 @@ impl Controller {
             None => {}
         }
         let is_deletion = matches!(request, CatalogRequest::Delete { .. });
-        let response = match request {
+        let mut response = match request {
             CatalogRequest::Create { name, key_schema, settings, created_unix_ms, .. } => {
                 let mut settings = *settings;
                 // A restore passes the settings of a table that was already spread.
@@ -184,6 +186,9 @@ impl Controller {
                 }
             }
         };
+        if let CatalogResponse::Invalid(text) | CatalogResponse::IndexNotFound(text) = &mut response {
+            text.truncate(text.floor_char_boundary(MAX_REFUSAL_BYTES));
+        }
         if let Some(call) = call {
             CatalogRecords(context.store).record_result(call, response.clone());
             CatalogRecords(context.store).cover_replay_window(call);

@@ -7,9 +7,9 @@ use super::Controller;
 use crate::versioned_map::Record;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogResponse, FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, LeaderContext, MAX_STREAM_SHARD_COUNT,
-    MonotonicTime, StreamArchive, StreamArchiveChange, StreamLoad, StreamSchema, TableRecord, Timestamp,
-    WarmThroughput,
+    CatalogResponse, FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, LeaderContext,
+    MAX_CAPTURING_GENERATION_COUNT, MAX_STREAM_SHARD_COUNT, MonotonicTime, StreamArchive, StreamArchiveChange,
+    StreamLoad, StreamSchema, TableRecord, Timestamp, WarmThroughput,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -60,8 +60,19 @@ impl Controller {
 
     /// Checks that `table` can get the stream that its settings ask for.
     pub(super) fn check_generation_count(&self, table: &TableRecord) -> Result<(), CatalogResponse> {
-        if !table.settings.stream.needs_feed() || self.list_generations(Some(&table.name)).len() < MAX_GENERATION_COUNT
-        {
+        if !table.settings.stream.needs_feed() {
+            return Ok(());
+        }
+        // One generation is left for a resharding.
+        let ending_count = self.state.get_map().feeds.iterate_capturing_generations(table.id).count();
+        if ending_count + 1 >= MAX_CAPTURING_GENERATION_COUNT {
+            return Err(CatalogResponse::Invalid(format!(
+                "table {} has {ending_count} streams that are still DISABLING; wait until one is DISABLED, which needs a \
+                 quorum in every group",
+                table.name
+            )));
+        }
+        if self.list_generations(Some(&table.name)).len() < MAX_GENERATION_COUNT {
             return Ok(());
         }
         Err(CatalogResponse::Invalid(format!(

@@ -143,3 +143,36 @@ fn test_table_limit_omits_the_state_of_backups() {
     assert!(!create_table("excess", MAX_TABLE_COUNT + 1));
     assert!(create_table(coppicedb_protocol::BACKUP_TABLE_NAME, MAX_TABLE_COUNT + 2));
 }
+
+fn change_table(cluster: &mut Cluster, call_id: u128, change: TableChange) -> CatalogResponse {
+    let call = CallIdentity::new(call_id, 1);
+    cluster.run_catalog(0, CatalogRequest::Update { name: "inventory".into(), changes: vec![change], call }).unwrap()
+}
+
+#[test]
+fn test_response_to_an_oversized_change_is_small() {
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
+    create_table(&mut cluster, "inventory");
+    let response = change_table(&mut cluster, 200, TableChange::DeleteIndex("x".repeat(2 << 20)));
+    assert!(matches!(response, CatalogResponse::IndexNotFound(name) if name.len() <= 2_048));
+}
+
+#[test]
+fn test_table_gets_no_further_stream_while_three_are_still_ending() {
+    // No process of this harness completes the barriers of feeds.
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
+    create_table(&mut cluster, "inventory");
+    let enable = || TableChange::ChangeStream(StreamChange::Enable(StreamViewType::NewAndOldImages));
+    for index in 0..3 {
+        for (call_id, change) in
+            [(200 + index, enable()), (300 + index, TableChange::ChangeStream(StreamChange::Disable))]
+        {
+            assert!(
+                matches!(change_table(&mut cluster, call_id, change), CatalogResponse::Table(_)),
+                "call_id={call_id}"
+            );
+        }
+    }
+    let response = change_table(&mut cluster, 400, enable());
+    assert!(matches!(&response, CatalogResponse::Invalid(message) if message.contains("DISABLING")), "{response:?}");
+}

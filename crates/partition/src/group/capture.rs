@@ -5,8 +5,8 @@ use crate::change_log::ArchiveSettings;
 use crate::migration::MigrationSource;
 use coppicedb_model::{Change, Item, Key, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, GroupError, LeaderContext, Limit, Overload,
-    Prepare, Timestamp, Vote,
+    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, GroupError, LeaderContext, Limit,
+    MAX_CAPTURING_GENERATION_COUNT, Overload, Prepare, Timestamp, Vote,
 };
 
 /// Backfills, loads and time to live can fill this fraction of a feed's queue. The rest is for clients' writes.
@@ -100,11 +100,20 @@ impl Group {
         }
     }
 
-    /// Refuses a write or a prepare of `key` while the feeds of its table are unknown, or one is too far behind.
+    /// Refuses a write or a prepare of `key` while the feeds of its table are unknown, one is too far behind, or so
+    /// many are ending that the change may not fit a frame.
     pub(crate) fn check_feed_backlog(&self, map: &ClusterMap, key: &[u8]) -> Result<(), GroupError> {
         // The feed version covers this too, except for a root that release 0.2.0 has created.
         if TableId::from_key(key) >= map.next_table_id {
             return Err(GroupError::NotReady);
+        }
+        if !map.feeds.is_captured_key(key) {
+            return Ok(());
+        }
+        let mut generations = map.feeds.iterate_capturing_generations(TableId::from_key(key));
+        if let Some(feed) = generations.nth(MAX_CAPTURING_GENERATION_COUNT) {
+            let overload = Overload::from_backlog(Limit::FeedBacklog, self.id);
+            return Err(GroupError::Overloaded(Overload { feed_id: Some(feed.id), ..overload }));
         }
         let max_bytes = self.config.max_feed_queue_bytes;
         let Some((feed_id, size_bytes)) = self.feeds.find_backlog(map, key, max_bytes) else { return Ok(()) };

@@ -197,7 +197,11 @@ impl<'a> Archiver<'a> {
             return Err(RETRY_LATER);
         }
         let item_count = items.iter().take_while(|(key, _)| self.group.tree.leaves.get(key).is_some()).count();
-        for (key, item) in &items[..item_count] {
+        for (index, (key, item)) in items[..item_count].iter().enumerate() {
+            // The entries of indexes can be a hundred times as large as the request.
+            if index > 0 && context.store.is_batch_full() && context.map.feeds.is_captured_key(key) {
+                return Ok(Some(ArchiveResponse::Loaded { item_count: index }));
+            }
             match read_item(context.store, key) {
                 None => {
                     let change = Change::Put(item.clone());

@@ -1,9 +1,9 @@
 //! No number of intents or waiting requests makes one log entry large.
 
-use crate::harness::{Cluster, OTHER, ROOT, create_add, create_key, create_ledger_key, create_put};
-use coppicedb_model::{Item, Key, Update, WriteKind};
-use coppicedb_protocol::{GroupRequest, GroupResponse, ItemWrite, Prepare, Vote};
-use std::time::Duration;
+use crate::harness::{Cluster, OTHER, ROOT, TABLE, create_add, create_key, create_ledger_key, create_put};
+use coppicedb_model::{Item, Key, TableId, Update, WriteKind};
+use coppicedb_protocol::*;
+use std::{sync::Arc, time::Duration};
 
 const PADDING_BYTES: usize = 400_000;
 /// A full batch, and one more item.
@@ -137,4 +137,53 @@ fn test_retry_records_of_one_item_take_a_bounded_multiple_of_its_size() {
     (0..200).for_each(|_| cluster.write_item(write.clone()));
     let size_bytes = cluster.count_stored_bytes();
     assert!(size_bytes < 170 * PADDING_BYTES, "size_bytes={size_bytes}");
+}
+
+/// Returns a cluster whose table has `feed_count` feeds that capture its changes.
+fn create_captured_cluster(feed_count: u32, schema: Option<FeedSchema>) -> Cluster {
+    let mut cluster = crate::feeds::add_index(Cluster::new());
+    let map = &mut cluster.map;
+    let mut feed = (**map.feeds.iterate_table_feeds(TABLE).next().unwrap()).clone();
+    feed.definition.schema = schema.unwrap_or(feed.definition.schema);
+    for id in (feed.id.0..).take(feed_count as usize).map(TableId) {
+        map.tables.insert(id, Arc::new(TableRecord { id, ..(*map.tables[&feed.id]).clone() }));
+        map.feeds.set_feed(id, Some(Arc::new(FeedRecord { id, ..feed.clone() })));
+        map.next_table_id = TableId(id.0 + 1);
+    }
+    cluster
+}
+
+#[test]
+fn test_load_into_a_table_with_many_indexes_is_spread_over_entries() {
+    let mut cluster = create_captured_cluster(25, None);
+    let json = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{}"}}}}"#, "x".repeat(1_000));
+    let items = create_keys(1_000).into_iter().map(|key| (key, Item::from_json(&json).unwrap())).collect();
+    let response = cluster.execute_request(ROOT, GroupRequest::Archive(Box::new(ArchiveRequest::Load(items))));
+    let Ok(GroupResponse::Archive(response)) = response else { panic!("response={response:?}") };
+    assert!(matches!(*response, ArchiveResponse::Loaded { item_count: 1.. }), "response={response:?}");
+    assert_entries_are_bounded(&cluster);
+}
+
+/// Release 0.2.0 let a table have 40 such streams.
+#[test]
+fn test_write_is_refused_while_too_many_streams_would_capture_it() {
+    let schema = StreamSchema {
+        table_name: "items".into(),
+        key_schema: Cluster::new().map.tables[&TABLE].key_schema.clone(),
+        created_unix_ms: 1,
+        generation_unix_ms: 1,
+        parent_unix_ms: None,
+        view_type: StreamViewType::NewAndOldImages,
+        shard_count: 1,
+        is_sharded_by_hash_key: false,
+    };
+    for (stream_count, is_refusal_expected) in [(4, false), (5, true)] {
+        let mut cluster = create_captured_cluster(stream_count, Some(FeedSchema::Stream(schema.clone())));
+        let write = create_put(&create_key("player", 0), 0);
+        let attempt = cluster.issue_attempt_id();
+        for request_id in [cluster.submit_write(write.clone()), cluster.submit_prepare(attempt, write)] {
+            let is_refused = matches!(cluster.take_reply(request_id), Some(Err(GroupError::Overloaded(_))));
+            assert_eq!(is_refused, is_refusal_expected, "stream_count={stream_count}");
+        }
+    }
 }

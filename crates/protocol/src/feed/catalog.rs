@@ -5,6 +5,10 @@ use coppicedb_model::{IndexSchema, Item, KeyPosition, KeyRange, TableId, Validat
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
+/// The most generations that capture a table's changes. Each adds up to 1.6 MB to the log entry of a change, as each
+/// of 25 indexes adds up to 0.8 MB.
+pub const MAX_CAPTURING_GENERATION_COUNT: usize = 4;
+
 /// What a feed derives from the changes of its table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedSchema {
@@ -164,6 +168,12 @@ impl FeedCatalog {
     /// Returns the feeds that get the changes of `table_id`, in the order of their ids.
     pub fn iterate_table_feeds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
         self.feeds_by_table.get(&table_id).into_iter().flat_map(BTreeMap::values)
+    }
+
+    /// Returns the generations that still capture the changes of `table_id`, which includes those that are ending.
+    pub fn iterate_capturing_generations(&self, table_id: TableId) -> impl Iterator<Item = &Arc<FeedRecord>> {
+        self.iterate_table_feeds(table_id)
+            .filter(|feed| feed.get_stream().is_some() && feed.get_end_sequence().is_none())
     }
 
     /// Returns the generations of the streams of `table_name` that are disabled or being disabled.
