@@ -37,6 +37,15 @@ pub struct ObjectInfo {
     pub size_bytes: u64,
 }
 
+/// The result of [`Archive::list_entries_after`].
+#[derive(Debug, Default)]
+pub struct ArchiveEntries {
+    /// What can be read.
+    pub objects: Vec<ObjectInfo>,
+    /// Invalid S3 keys, file names that are not UTF-8, links without a target, and special files.
+    pub skipped_names: Vec<String>,
+}
+
 /// An opened [`Location`]. An error names its object, and a missing object is a [`BackupError::Permanent`].
 pub trait Archive {
     /// Stores an object atomically and durably.
@@ -52,7 +61,17 @@ pub trait Archive {
         directory: &str,
         after: &str,
         is_needed_directory: fn(&str) -> bool,
-    ) -> impl Future<Output = Result<Vec<ObjectInfo>>>;
+    ) -> impl Future<Output = Result<Vec<ObjectInfo>>> {
+        async move { Ok(self.list_entries_after(directory, after, is_needed_directory).await?.objects) }
+    }
+
+    /// Like [`Self::list_objects_after`], and also returns the names that are no readable objects.
+    fn list_entries_after(
+        &self,
+        directory: &str,
+        after: &str,
+        is_needed_directory: fn(&str) -> bool,
+    ) -> impl Future<Output = Result<ArchiveEntries>>;
 
     /// Deletes an object if it exists.
     fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;

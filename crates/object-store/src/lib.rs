@@ -6,7 +6,7 @@ mod listing;
 
 use bucket::{has_valid_address, open_bucket};
 use bytes::Bytes;
-use coppicedb_backup::{Archive, BackupError, Location, ObjectInfo, Result, S3Access};
+use coppicedb_backup::{Archive, ArchiveEntries, BackupError, Location, Result, S3Access};
 use futures_util::TryStreamExt;
 use listing::{Listing, ListingRoot, check_file_result};
 use object_store::local::LocalFileSystem;
@@ -181,21 +181,23 @@ impl Archive for ObjectArchive {
         Ok(content.into())
     }
 
-    async fn list_objects_after(
+    async fn list_entries_after(
         &self,
         directory: &str,
         after: &str,
         is_needed_directory: fn(&str) -> bool,
-    ) -> Result<Vec<ObjectInfo>> {
-        let mut objects = Vec::new();
+    ) -> Result<ArchiveEntries> {
+        let mut entries = ArchiveEntries::default();
         let mut remainder = Some(Listing::new(self.listing_root.clone(), directory, after, is_needed_directory));
         while let Some(listing) = remainder {
-            let page;
-            (page, remainder) = self.run_request(directory, self.request_timeout, |_, _| listing.read_page()).await?;
+            let (objects, skipped_names);
+            ((objects, remainder), skipped_names) =
+                self.run_request(directory, self.request_timeout, |_, _| listing.read_page()).await?;
             // Some S3-compatible servers ignore the offset.
-            objects.extend(page.into_iter().filter(|object| object.name.as_str() > after));
+            entries.objects.extend(objects.into_iter().filter(|object| object.name.as_str() > after));
+            entries.skipped_names.extend(skipped_names);
         }
-        Ok(objects)
+        Ok(entries)
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
@@ -366,6 +368,8 @@ mod tests {
         for (after, first_index) in [("", 0), ("a/b/00010", 10)] {
             assert_eq!(list_names(&archive, after).unwrap(), names[first_index..], "after={after}");
         }
+        let entries = RUNTIME.block_on(archive.list_entries_after("a", "", |_| true)).unwrap();
+        assert_eq!(entries.skipped_names, foreign_names[1..]);
     }
 
     #[test]

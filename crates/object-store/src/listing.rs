@@ -56,7 +56,8 @@ impl Listing {
         }
     }
 
-    pub async fn read_page(self) -> Result<Page> {
+    /// Also returns the names in that page that are no readable objects.
+    pub async fn read_page(self) -> Result<(Page, Vec<String>)> {
         match self {
             Self::Bucket(listing) => listing.read_page().await,
             Self::Directory(listing) => {
@@ -91,16 +92,20 @@ impl BucketListing {
     }
 
     /// An invalid key fails its page, so the pages shrink until one has only that key. The next starts after it.
-    async fn read_page(mut self) -> Result<Page> {
+    async fn read_page(mut self) -> Result<(Page, Vec<String>)> {
         let page = match self.request_page().await {
             Err(Error::InvalidPath {
                 source: PathError::EmptySegment { path: key } | PathError::BadSegment { path: key, .. },
             }) if Some(&key) > self.options.offset.as_ref() => {
+                let mut skipped_names = Vec::new();
                 match self.options.max_keys.unwrap_or(LISTING_BATCH_COUNT) {
-                    1 => self.options = PaginatedListOptions { offset: Some(key), ..PaginatedListOptions::default() },
+                    1 => {
+                        skipped_names.extend(key.strip_prefix(&self.root_prefix).map(String::from));
+                        self.options = PaginatedListOptions { offset: Some(key), ..PaginatedListOptions::default() };
+                    }
                     key_count => self.options.max_keys = Some(key_count / 2),
                 }
-                return Ok((Vec::new(), Some(Listing::Bucket(self))));
+                return Ok(((Vec::new(), Some(Listing::Bucket(self))), skipped_names));
             }
             result => result?,
         };
@@ -110,7 +115,7 @@ impl BucketListing {
         });
         let objects = objects.collect();
         self.options.page_token = page.page_token.filter(|token| !token.is_empty());
-        Ok((objects, self.options.page_token.is_some().then_some(Listing::Bucket(self))))
+        Ok(((objects, self.options.page_token.is_some().then_some(Listing::Bucket(self))), Vec::new()))
     }
 }
 
@@ -133,30 +138,34 @@ pub(crate) fn check_file_result<T>(name: &str, result: io::Result<T>) -> Result<
 }
 
 impl DirectoryListing {
-    fn read_page(mut self) -> Result<Page> {
-        let mut objects = Vec::new();
+    fn read_page(mut self) -> Result<(Page, Vec<String>)> {
+        let (mut objects, mut skipped_names) = (Vec::new(), Vec::new());
         for _ in 0..LISTING_BATCH_COUNT {
             let entry = self.open_directory.as_mut().and_then(|(prefix, entries)| Some((prefix, entries.next()?)));
             let Some((prefix, entry)) = entry else {
-                let Some(prefix) = self.pending_prefixes.pop() else { return Ok((objects, None)) };
+                let Some(prefix) = self.pending_prefixes.pop() else { return Ok(((objects, None), skipped_names)) };
                 let entries = check_file_result(&prefix, fs::read_dir(self.root_path.join(&prefix)))?;
                 self.open_directory = entries.map(|entries| (prefix, entries));
                 continue;
             };
             let Some(entry) = check_file_result(prefix, entry)? else { continue };
-            let Ok(file_name) = entry.file_name().into_string() else { continue };
+            let Ok(file_name) = entry.file_name().into_string() else {
+                skipped_names.push(format!("{prefix}{}", entry.file_name().display()));
+                continue;
+            };
             let name = format!("{prefix}{file_name}");
             // On a network volume, the metadata of a file takes a request.
             if name <= self.after && entry.file_type().is_ok_and(|file_type| file_type.is_file()) {
                 continue;
             }
-            let Some(metadata) = check_file_result(&name, fs::metadata(entry.path()))? else { continue };
-            if metadata.is_file() {
-                objects.push(ObjectInfo { name, size_bytes: metadata.len() });
-            } else if metadata.is_dir() && (self.is_needed_directory)(&file_name) {
-                self.pending_prefixes.push(format_prefix(&name));
+            match check_file_result(&name, fs::metadata(entry.path()))? {
+                Some(metadata) if metadata.is_file() => objects.push(ObjectInfo { name, size_bytes: metadata.len() }),
+                Some(metadata) if metadata.is_dir() => {
+                    self.pending_prefixes.extend((self.is_needed_directory)(&file_name).then(|| format_prefix(&name)));
+                }
+                _ => skipped_names.push(name),
             }
         }
-        Ok((objects, Some(Listing::Directory(self))))
+        Ok(((objects, Some(Listing::Directory(self))), skipped_names))
     }
 }

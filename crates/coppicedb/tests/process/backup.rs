@@ -77,6 +77,35 @@ fn test_import_ignores_foreign_files_in_its_source() {
 }
 
 #[test]
+fn test_import_of_bare_files_names_a_file_that_it_would_skip() {
+    use std::os::unix::ffi::OsStrExt;
+    let cluster = Cluster::start_default();
+    let source = cluster.sandbox.get_path("source");
+    fs::create_dir_all(source.join("_temporary")).unwrap();
+    fs::write(source.join("February.csv"), "id\n1\n").unwrap();
+    std::os::unix::fs::symlink("missing", source.join(".#February.csv")).unwrap();
+    let command = format!(
+        "import items --format csv --hash-key id:N --source file://{} --endpoint {}",
+        source.display(),
+        cluster.nodes[0].api_url
+    );
+    for (name, expected_text) in
+        [(&b"M\xe4rz.csv"[..], "rz.csv"), (b"April.csv", "April.csv"), (b"_temporary/May.csv", "_temporary/May.csv")]
+    {
+        let path = source.join(std::ffi::OsStr::from_bytes(name));
+        let result = if name == b"April.csv" {
+            std::os::unix::fs::symlink("missing", &path)
+        } else {
+            fs::write(&path, "id\n2\n")
+        };
+        result.unwrap();
+        cluster.sandbox.expect_failure(&command, expected_text);
+        fs::remove_file(path).unwrap();
+    }
+    assert!(cluster.sandbox.expect_success(&command).contains("Items written: 1"));
+}
+
+#[test]
 fn test_new_cluster_restores_a_backup_that_outlasted_an_outage_and_a_crash() {
     let mut cluster = Cluster::start_default();
     let mut bank = Bank::start_load(|| cluster.create_client());

@@ -6,7 +6,7 @@ use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, 
 
 use bytes::Bytes;
 use coppicedb_backup::{
-    Archive, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, run_node,
+    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, run_node,
 };
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
@@ -70,11 +70,13 @@ impl Archive for MemoryArchive {
         Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
     }
 
-    async fn list_objects_after(&self, directory: &str, after: &str, _: fn(&str) -> bool) -> Result<Vec<ObjectInfo>> {
+    async fn list_entries_after(&self, directory: &str, after: &str, _: fn(&str) -> bool) -> Result<ArchiveEntries> {
         self.send_request("LIST", directory).await?;
         let objects = self.objects.borrow();
         let objects = objects.iter().filter(|(name, _)| name.starts_with(directory) && name.as_str() > after);
-        Ok(objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 }).collect())
+        let objects =
+            objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 });
+        Ok(ArchiveEntries { objects: objects.collect(), skipped_names: Vec::new() })
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {

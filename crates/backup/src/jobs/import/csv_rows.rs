@@ -132,6 +132,14 @@ impl CsvRows {
         if fields.iter().all(|field| field.trim_ascii().is_empty()) {
             return Ok(None);
         }
+        // Many writers of tab-separated files do not quote, so that a quote is ordinary text.
+        if self.delimiter == b'\t' && fields.iter().any(|field| field.contains('\t') && field.contains(['\n', '\r'])) {
+            return Err(
+                "a field that starts with a quote has both a tab and a line break, so it probably joins several \
+                        rows; enclose such a field in quotes, and double its own"
+                    .into(),
+            );
+        }
         let Some(columns) = &self.columns else {
             self.columns = Some(build_columns(&fields, &self.key_schema)?);
             return Ok(None);
@@ -152,9 +160,9 @@ mod tests {
     use coppicedb_model::{KeyAttribute, KeyType};
 
     fn parse_file(content: &[u8], part_bytes: usize) -> Result<Vec<String>, String> {
+        let delimiter = if content.starts_with(b"id\t") { b'\t' } else { b',' };
         let hash_key = KeyAttribute { name: "id".into(), key_type: KeyType::Number };
-        let mut rows =
-            CsvRows::new(&CsvOptions { delimiter: b',', header: None }, KeySchema { hash_key, sort_key: None })?;
+        let mut rows = CsvRows::new(&CsvOptions { delimiter, header: None }, KeySchema { hash_key, sort_key: None })?;
         let mut items = Vec::new();
         for (part, is_end) in content.chunks(part_bytes).map(|part| (part, false)).chain([(&b"\n"[..], true)]) {
             rows.parse_text(part, is_end, |item| {
@@ -183,6 +191,11 @@ mod tests {
     }
 
     #[test]
+    fn test_quoted_field_of_a_tab_separated_file_can_have_line_breaks_or_tabs() {
+        assert_eq!(parse_file(b"id\tname\n1\t\"a\nb\"\n2\t\"a\tb\"", 5).unwrap().len(), 2);
+    }
+
+    #[test]
     fn test_invalid_file_names_the_cause() {
         for (content, expected_text) in [
             (&b"id;name\n1;a"[..], "no column \"id\""),
@@ -190,6 +203,7 @@ mod tests {
             (b"id,name\n1,a,b", "has 3 fields"),
             (b"id,name\n1,\"a\n2,b", "does not end"),
             (b"id,name\n1,\"a\n2,b\n3,\"c\"", "follows the closing quote"),
+            (b"id\tname\n1\t\"a\n2\tb\n3\t5 ft 9\"", "joins several rows"),
             (b"id,name\n1,caf\xe9", "not in UTF-8"),
             (b"id,name\none,a", "one"),
         ] {

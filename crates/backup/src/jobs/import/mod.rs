@@ -9,7 +9,7 @@ use crate::jobs::dynamodb_format::{DataFile, ExportKind, is_export_directory, re
 use crate::jobs::job::{JobKind, Progress};
 use crate::jobs::loading::{NewTable, spread_table};
 use crate::jobs::task::JobTask;
-use crate::{Archive, BackupError, Host, Location, ObjectInfo, Result};
+use crate::{Archive, ArchiveEntries, BackupError, Host, Location, ObjectInfo, Result};
 use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::TableSettings;
 use serde::{Deserialize, Serialize};
@@ -62,8 +62,24 @@ async fn list_source_files(
         return Ok((export.files.into_iter().map(|(object, file)| (object, Some(file))).collect(), settings));
     };
     let is_needed_directory = if file_name.is_some() { |_: &str| false } else { is_export_directory };
-    let mut objects = archive.list_objects_after("", "", is_needed_directory).await?;
-    objects.retain(|object| file_name.as_ref().map_or(is_data_file(&object.name), |name| *name == object.name));
+    let ArchiveEntries { mut objects, skipped_names } = archive.list_entries_after("", "", is_needed_directory).await?;
+    let is_selected = |name: &str| file_name.as_ref().map_or(is_data_file(name), |file_name| file_name == name);
+    // An S3 key that ends with a slash stands for a directory.
+    if let Some(name) = skipped_names.iter().find(|name| is_selected(name) && !name.ends_with('/')) {
+        return Err(BackupError::Permanent(format!(
+            "cannot read {name:?} in {}: it is no regular file, its link has no target, or its name is not UTF-8 or \
+             has `//` or a control character; rename or remove it",
+            source.url
+        )));
+    }
+    objects.retain(|object| is_selected(&object.name));
+    if let Some(object) = objects.iter().find(|object| object.name.split('/').any(|name| name == "_temporary")) {
+        return Err(BackupError::Permanent(format!(
+            "{:?} in {} is the output of a Spark or Hadoop job that has not finished; repeat that job, or remove \
+             `_temporary`",
+            object.name, source.url
+        )));
+    }
     if objects.is_empty() {
         let name = file_name.as_deref().unwrap_or("to import");
         return Err(BackupError::Permanent(format!("{} has no file {name}", source.url)));
