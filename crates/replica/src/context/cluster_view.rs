@@ -75,6 +75,24 @@ impl ClusterView {
         (0..DOMAIN_PREDICATES.len()).all(|level| !tolerates_loss(current, level) || tolerates_loss(next, level))
     }
 
+    /// Returns whether the nodes of `ids` are shards of one process.
+    pub fn is_same_process(&self, ids: [ReplicaId; 2]) -> bool {
+        self.compare_domains(ids)[0]
+    }
+
+    /// Returns whether a process, machine or zone is a quorum of `next` and not of `current`. One that has a majority of
+    /// `placement` does not count.
+    pub fn has_new_quorum_domain(&self, current: &Configuration, next: &Configuration, placement: &[NodeId]) -> bool {
+        let is_new_quorum = |voter_id: ReplicaId, level: usize| {
+            let is_in_domain = |id: ReplicaId| {
+                id.get_node_id() == voter_id.get_node_id() || self.compare_domains([id, voter_id])[level]
+            };
+            let placed_count = placement.iter().filter(|&&id| is_in_domain(ReplicaId::from_node(id))).count();
+            next.has_quorum(is_in_domain) && !current.has_quorum(is_in_domain) && 2 * placed_count <= placement.len()
+        };
+        next.voters.iter().any(|&id| (0..DOMAIN_PREDICATES.len()).any(|level| is_new_quorum(id, level)))
+    }
+
     /// In a large cluster, the connections of all nodes make any leader of the controller look slow, except for its disk.
     fn should_controller_avoid(&self, degraded_id: NodeId) -> bool {
         self.map.nodes.get(&degraded_id).is_some_and(|node| node.degradation == Some(Degradation::Disk))

@@ -31,7 +31,7 @@ fn is_better_leader(core: &Core, context: &Context, successor: &Member, is_prefe
     let awaits_replacement = own_rank.is_outside_placement
         && !own_rank.is_degraded
         && !is_preferred
-        && !has_replacement(core.get_configuration(), context.cluster.get_placement(core.group_id), core.id);
+        && !has_replacement(core, context, core.id);
     // The wait limits the rate of a group's transfers, also when two nodes disagree about its placement.
     let is_stable = successor.eligible_ticks
         >= Some(if is_preferred { context.election_ticks } else { SUCCESSOR_STABLE_TICKS })
@@ -69,7 +69,7 @@ impl Leadership {
         // A leader with a full disk still serves reads, and removes this replica, which frees its space.
         let placement = context.cluster.get_placement(core.group_id);
         let must_leave = context.is_shutting_down
-            || (!placement.contains(&context.node_id) && has_replacement(core.get_configuration(), placement, core.id));
+            || (!placement.contains(&context.node_id) && has_replacement(core, context, core.id));
         let is_ready = |member: &&Member| self.is_caught_up(core, member.id) && (must_leave || !member.is_full);
         let get_rank = |member: &&Member| (member.is_full, context.cluster.get_leader_rank(core.group_id, member.id));
         let Some(successor) = self.iterate_successors(core).filter(is_ready).min_by_key(get_rank) else { return false };

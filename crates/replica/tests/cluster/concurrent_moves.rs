@@ -1,8 +1,9 @@
 //! Several moves in one group, whose ends share machines.
 
 use crate::harness::{Cluster, GROUP, SECOND};
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeRecord};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeRecord};
 use coppicedb_replica::ReplicaConfig;
+use std::collections::BTreeSet;
 
 const NODE_COUNT: usize = 6;
 const MACHINE_COUNT: usize = 3;
@@ -137,4 +138,88 @@ fn test_group_gives_up_its_fault_tolerance_only_for_a_placement_that_is_known_to
     assert_eq!(cluster.get_status(0, GROUP).unwrap().voters.len(), 3);
     cluster.get_host(0).set_placement_time(MonotonicTime::default() + 10 * SECOND);
     cluster.wait_for_convergence();
+}
+
+/// Returns the machines whose voters are a quorum of the leader's configuration, or `None` without a leader.
+fn list_quorum_machines(cluster: &Cluster) -> Option<Vec<usize>> {
+    let status = cluster.get_status(cluster.find_leader(GROUP)?, GROUP)?;
+    let get_machine = |id| cluster.machines.iter().position(|node| node.node_id == id).unwrap() % MACHINE_COUNT;
+    let is_quorum = |&machine: &usize| {
+        status.exchanged_voters.map_or([None; 2], |ids| ids.map(Some)).into_iter().all(|excluded_id| {
+            let voters = status.voters.iter().filter(|&&id| Some(id) != excluded_id);
+            2 * voters.clone().filter(|&&id| get_machine(id) == machine).count() > voters.count()
+        })
+    };
+    Some((0..MACHINE_COUNT).filter(is_quorum).collect())
+}
+
+fn has_voters(cluster: &Cluster, indexes: &[usize]) -> bool {
+    let expected_ids = BTreeSet::from_iter(indexes.iter().map(|&index| cluster.machines[index].node_id));
+    let status = cluster.find_leader(GROUP).and_then(|index| cluster.get_status(index, GROUP));
+    status.is_some_and(|status| BTreeSet::<NodeId>::from_iter(status.voters) == expected_ids)
+}
+
+#[test]
+fn test_no_machine_is_a_quorum_while_a_group_that_has_lost_a_voter_moves_within_a_machine() {
+    for (placement, expected_voters) in [([3, 1, 2], [3, 1]), ([0, 4, 2], [0, 4]), ([4, 3, 2], [3, 4])] {
+        let mut cluster = create_cluster();
+        cluster.set_placement(GROUP, vec![0, 1]);
+        cluster.wait_for_convergence();
+        cluster.kill_process(2);
+        cluster.set_placement(GROUP, placement.into());
+        cluster.wait_until(|cluster| {
+            assert_eq!(list_quorum_machines(cluster).unwrap_or_default(), [], "placement={placement:?}");
+            has_voters(cluster, &expected_voters)
+        });
+        cluster.start_machine(2);
+        cluster.verify_groups();
+    }
+}
+
+/// Release 0.2.0 can leave such a configuration.
+#[test]
+fn test_second_voter_of_a_process_leaves_while_a_node_of_the_placement_is_down() {
+    let mut cluster = create_cluster();
+    cluster.set_placement(GROUP, vec![0, 3, 1]);
+    cluster.wait_for_convergence();
+    let mut map = ClusterMap::default();
+    for index in [0, 3] {
+        let (node_id, process_id) = (cluster.machines[index].node_id, cluster.machines[0].node_id);
+        map.nodes.insert(node_id, NodeRecord { process_id, ..NodeRecord::from_id(node_id) });
+    }
+    (0..NODE_COUNT).for_each(|index| cluster.get_host(index).set_locations(map.clone().into()));
+    cluster.kill_process(2);
+    cluster.set_placement(GROUP, vec![3, 1, 2]);
+    cluster.wait_until(|cluster| has_voters(cluster, &[3, 1]));
+}
+
+#[test]
+fn test_only_a_placement_makes_a_machine_a_quorum_while_placements_of_any_size_change_at_random() {
+    let mut cluster = create_cluster();
+    let mut previous_machines = Vec::new();
+    // A change that was proposed under one placement can commit under the next.
+    let mut majority_machines = [None; 2];
+    for _ in 0..6000 {
+        let mut placement = Vec::from_iter(0..NODE_COUNT);
+        cluster.rng.shuffle(&mut placement);
+        placement.truncate(cluster.rng.choice([1, 2, 3, 3, 3, 5]).unwrap());
+        let count_nodes = |machine| placement.iter().filter(|&&index| index % MACHINE_COUNT == machine).count();
+        let majority_machine = (0..MACHINE_COUNT).find(|&machine| 2 * count_nodes(machine) > placement.len());
+        majority_machines = [majority_machines[1], majority_machine];
+        // Two voters on each of two machines cannot become one on each, since one of three would be a quorum meanwhile.
+        let must_converge = placement.len() != 2 && cluster.rng.u8(..3) == 0;
+        cluster.set_placement(GROUP, placement);
+        let timeout = if must_converge { 60 * SECOND } else { SECOND.mul_f64(0.01 + cluster.rng.f64().powi(3)) };
+        let elapsed = cluster.run_until(timeout, |cluster| {
+            if let Some(machines) = list_quorum_machines(cluster) {
+                let is_expected =
+                    |&machine| previous_machines.contains(&machine) || majority_machines.contains(&Some(machine));
+                assert!(machines.iter().all(is_expected), "machines={machines:?}, placements={:?}", cluster.placements);
+                previous_machines = machines;
+            }
+            cluster.is_converged()
+        });
+        let status = cluster.find_leader(GROUP).map(|index| cluster.get_status(index, GROUP));
+        assert!(elapsed.is_some() || !must_converge, "placements={:?}, status={status:?}", cluster.placements);
+    }
 }

@@ -1,7 +1,8 @@
 //! Checks each change of a group's voters against the hosts and zones of their nodes.
 //!
-//! Invariant: a group that keeps a quorum after the loss of any one host, or of any one zone, still does after the
-//! change. A voter that was removed or did not answer before the change counts as lost already.
+//! Invariants: a data group that keeps a quorum after the loss of any one host, or of any one zone, still does after the
+//! change. A voter that was removed or did not answer before the change counts as lost already. No change in any group
+//! makes one process, host or zone a quorum that was none before, unless that domain has a majority of the placement.
 
 use std::collections::BTreeMap;
 
@@ -10,9 +11,15 @@ use coppicedb_node::Node;
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord};
 use coppicedb_replica::GroupStatus;
 
-/// For each group, the latest status of its latest leader. Its `live_voters` exclude the removed nodes.
 #[derive(Default)]
-pub(super) struct ConfigurationMonitor(BTreeMap<GroupId, GroupStatus>);
+pub(super) struct ConfigurationMonitor(BTreeMap<GroupId, GroupHistory>);
+
+struct GroupHistory {
+    /// The latest status of the latest leader. Its `live_voters` exclude the removed nodes.
+    status: GroupStatus,
+    /// The placements that the leader has had since it got the voters of `status`.
+    placements: Vec<Vec<NodeId>>,
+}
 
 type GetDomain = fn(&NodeRecord) -> &str;
 
@@ -27,37 +34,86 @@ fn tolerates_loss(map: &ClusterMap, status: &GroupStatus, usable_voters: &[NodeI
     })
 }
 
+/// Returns whether the voters that satisfy `is_included` are a quorum.
+fn has_quorum(status: &GroupStatus, is_included: impl Fn(&NodeId) -> bool) -> bool {
+    status.exchanged_voters.map_or([None; 2], |ids| ids.map(Some)).into_iter().all(|excluded_id| {
+        let voters = status.voters.iter().filter(|&&id| Some(id) != excluded_id);
+        2 * voters.clone().filter(|id| is_included(id)).count() > voters.count()
+    })
+}
+
+fn check_quorum_domains(
+    map: &ClusterMap,
+    group_id: GroupId,
+    history: &GroupHistory,
+    status: &GroupStatus,
+) -> Result<()> {
+    let GroupHistory { status: previous, placements } = history;
+    let domains: [GetDomain; 3] = [NodeRecord::get_process_address, |node| &node.machine, |node| &node.zone];
+    for get_domain in domains {
+        let find_domain = |node_id: &NodeId| map.nodes.get(node_id).map(get_domain);
+        for domain in status.voters.iter().filter_map(find_domain) {
+            let is_in_domain = |node_id: &NodeId| find_domain(node_id) == Some(domain);
+            let has_majority = |ids: &Vec<NodeId>| 2 * ids.iter().filter(|id| is_in_domain(id)).count() > ids.len();
+            ensure!(
+                !has_quorum(status, is_in_domain)
+                    || has_quorum(previous, is_in_domain)
+                    || placements.iter().any(has_majority),
+                "domain={domain} has become a quorum of group_id={group_id}: placements={placements:?}, \
+                 previous={previous:?}, status={status:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn check_fault_tolerance(
+    map: &ClusterMap,
+    group_id: GroupId,
+    previous: &GroupStatus,
+    status: &GroupStatus,
+) -> Result<()> {
+    let domains: [GetDomain; 2] = [|node| &node.machine, |node| &node.zone];
+    for get_domain in domains {
+        ensure!(
+            !tolerates_loss(map, previous, &previous.live_voters, get_domain)
+                || tolerates_loss(map, status, &status.voters, get_domain),
+            "group_id={group_id} no longer survives the loss of a failure domain: previous={previous:?}, status={status:?}"
+        );
+    }
+    Ok(())
+}
+
 impl ConfigurationMonitor {
-    /// Checks the active data groups that `node` leads, after one of its turns.
+    /// Checks the controller and the active data groups, if `node` leads them, after one of its turns.
     pub fn check_node(&mut self, node: &Node) -> Result<()> {
-        let map = node.get_map();
-        for (group_id, ..) in node.iterate_partition_leaders() {
+        let (map, host) = (node.get_map(), node.get_replica_host());
+        let controller_id = Some(GroupId::CONTROLLER).filter(|&id| host.is_leader(id));
+        for group_id in node.iterate_partition_leaders().map(|(group_id, ..)| group_id).chain(controller_id) {
             // Until it is active a group has no data, and the controller may abandon it and place it anew.
-            if !map.groups.get(&group_id).is_some_and(|group| group.is_active) {
+            let Some(group) = map.groups.get(&group_id).filter(|group| group.is_active) else { continue };
+            let Some(mut status) = host.get_status(group_id) else { continue };
+            status.live_voters.retain(|&node_id| !map.is_node_removed(node_id));
+            let Some(history) = self.0.get_mut(&group_id).filter(|history| status.term <= history.status.term) else {
+                // Under a new leader, several changes can lie between two statuses.
+                self.0.insert(group_id, GroupHistory { status, placements: vec![group.target_members.clone()] });
+                continue;
+            };
+            if status.term < history.status.term {
                 continue;
             }
-            let Some(mut status) = node.get_replica_host().get_status(group_id) else { continue };
-            status.live_voters.retain(|&node_id| !map.is_node_removed(node_id));
-            if let Some(previous) = self.0.get(&group_id) {
-                if status.term < previous.term {
-                    continue;
-                }
-                // Under a new leader, several changes can lie between the two.
-                if status.term == previous.term
-                    && (&status.voters, status.exchanged_voters) != (&previous.voters, previous.exchanged_voters)
-                {
-                    let domains: [GetDomain; 2] = [|node| &node.machine, |node| &node.zone];
-                    for get_domain in domains {
-                        ensure!(
-                            !tolerates_loss(map, previous, &previous.live_voters, get_domain)
-                                || tolerates_loss(map, &status, &status.voters, get_domain),
-                            "group_id={group_id} no longer survives the loss of a failure domain: \
-                             previous={previous:?}, status={status:?}"
-                        );
-                    }
-                }
+            if history.placements.last() != Some(&group.target_members) {
+                history.placements.push(group.target_members.clone());
             }
-            self.0.insert(group_id, status);
+            let previous = &history.status;
+            if (&status.voters, status.exchanged_voters) != (&previous.voters, previous.exchanged_voters) {
+                check_quorum_domains(map, group_id, history, &status)?;
+                if group_id != GroupId::CONTROLLER {
+                    check_fault_tolerance(map, group_id, previous, &status)?;
+                }
+                history.placements = vec![group.target_members.clone()];
+            }
+            history.status = status;
         }
         Ok(())
     }
