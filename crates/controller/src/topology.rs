@@ -27,16 +27,21 @@ pub(crate) fn get_batch_interval(map: &ClusterMap) -> Duration {
     Duration::from_millis(5).max(Duration::from_micros(300 * map.nodes.len() as u64))
 }
 
-/// Returns the nodes that are down and whose peer address belongs to a node that is up and can take their role. Their
-/// disks were probably emptied, but they may also return at another address, so this only makes their repair start early.
+/// Returns the nodes that are down and whose address, or that of their process, belongs to another that is up and can take
+/// their role. Their disks were probably emptied, but they may also return at another address, so this only makes
+/// their repair start early.
 pub(crate) fn find_superseded_nodes(map: &ClusterMap) -> BTreeSet<NodeId> {
     let filter_nodes = |state| map.nodes.values().filter(move |node| node.state == state);
     if filter_nodes(NodeState::Down).next().is_none() {
         return BTreeSet::new();
     }
-    let up_nodes: FxHashMap<_, _> = filter_nodes(NodeState::Up).map(|node| (&node.peer_address, node)).collect();
+    let up_nodes: FxHashMap<_, _> = filter_nodes(NodeState::Up).map(|node| (&*node.peer_address, node)).collect();
     let superseded = filter_nodes(NodeState::Down).filter(|node| {
-        up_nodes.get(&node.peer_address).is_some_and(|successor| node.is_gateway_only || !successor.is_gateway_only)
+        let other_process = || up_nodes.get(node.get_process_address()).filter(|first| first.id != node.process_id);
+        up_nodes
+            .get(&*node.peer_address)
+            .or_else(other_process)
+            .is_some_and(|successor| node.is_gateway_only || !successor.is_gateway_only)
     });
     superseded.map(|node| node.id).collect()
 }

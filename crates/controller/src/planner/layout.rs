@@ -45,8 +45,9 @@ pub(super) struct NodeSlot {
     pub is_expected: bool,
     /// It is draining, removed, superseded or gateway-only.
     pub is_leaving: bool,
-    /// Unlike other leaving nodes, it keeps each replica until there is a replacement.
     pub is_draining: bool,
+    /// Unlike other leaving nodes, it can lose a replica without a replacement.
+    pub is_removed: bool,
     pub is_degraded: bool,
     pub degraded_duration: Duration,
     pub disk: DiskSpace,
@@ -159,6 +160,7 @@ impl<'a> Layout<'a> {
                     is_expected: observations.absences.is_expected(node.id),
                     is_leaving,
                     is_draining: node.state == NodeState::Draining,
+                    is_removed: node.state == NodeState::Removed,
                     is_degraded: node.degradation.is_some(),
                     degraded_duration: observation.map_or(Duration::ZERO, get_degraded_duration),
                     disk,

@@ -214,7 +214,7 @@ impl GroupPlan<'_> {
             if is_incomplete && is_member && (slot.is_up || slot.is_draining) {
                 continue;
             }
-            if slot.is_leaving && !slot.is_draining && self.target.len() > replica_count {
+            if slot.is_removed && self.target.len() > replica_count {
                 self.remove_member(layout, node);
             } else if slot.is_leaving || self.is_repair_due(layout, node, replica_count.min(REPLICA_COUNT)) {
                 self.replace_member(layout, Some(node), |_, _| true);

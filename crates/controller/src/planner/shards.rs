@@ -2,13 +2,17 @@
 //!
 //! Invariant: indexes count only while every process has the same ones, so they never restrict the failure domains.
 
-use coppicedb_protocol::{ClusterMap, NodeId};
+use coppicedb_protocol::{ClusterMap, NodeId, NodeState};
 use rustc_hash::FxHashSet;
 use std::cmp::Reverse;
 
-/// Returns the number of available shards of each process, or 1 if the processes differ.
+/// Returns the number of shards of each process, or 1 if the processes differ. Those that are down count too, so that a
+/// restart moves no replica.
 pub(super) fn count_common_shards(map: &ClusterMap) -> usize {
-    let nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
+    let nodes = map
+        .nodes
+        .values()
+        .filter(|node| matches!(node.state, NodeState::Up | NodeState::Down) && !node.is_gateway_only);
     let shard_count = nodes.clone().map(|node| node.shard_index as usize + 1).max().unwrap_or(1);
     let process_ids: FxHashSet<NodeId> = nodes.clone().map(|node| node.process_id).collect();
     if nodes.count() == shard_count * process_ids.len() { shard_count } else { 1 }

@@ -2,7 +2,7 @@
 
 use crate::model::Model;
 use coppicedb_controller::planner::{PlacementMove, plan_placement};
-use coppicedb_protocol::{NodeId, NodeRecord};
+use coppicedb_protocol::{NodeId, NodeRecord, NodeState};
 use std::{collections::BTreeSet, ops::Range};
 
 fn add_shards(model: &mut Model, process_ids: &[NodeId], shard_indexes: Range<u32>) {
@@ -67,5 +67,62 @@ fn test_groups_follow_added_and_retired_shards() {
         }
         model.converge_placement();
         assert_aligned(&model, &case);
+    }
+}
+
+/// Returns a converged model in which `process_count` processes have two shards, and their ids.
+fn create_model_with_two_shards(seed: u64, process_count: usize, zone_count: usize) -> (Model, Vec<NodeId>) {
+    let mut model = Model::new(seed, process_count, zone_count);
+    let process_ids: Vec<_> = model.map.nodes.keys().copied().collect();
+    add_shards(&mut model, &process_ids, 1..2);
+    model.converge_placement();
+    (model, process_ids)
+}
+
+fn list_shards(model: &Model, process_id: NodeId) -> Vec<NodeId> {
+    model.map.nodes.values().filter(|node| node.process_id == process_id).map(|node| node.id).collect()
+}
+
+#[test]
+fn test_no_replica_moves_while_the_process_with_fewer_shards_is_down() {
+    for seed in 0..5 {
+        let mut model = Model::new(seed, 5, 1);
+        let process_ids: Vec<_> = model.map.nodes.keys().copied().collect();
+        add_shards(&mut model, &process_ids[1..], 1..2);
+        model.converge_placement();
+        model.copied_replica_count = 0;
+        model.set_state(process_ids[0], NodeState::Down, false);
+        model.converge_placement();
+        assert_eq!(model.copied_replica_count, 0, "seed={seed}");
+    }
+}
+
+#[test]
+fn test_every_shard_is_replaced_at_once_if_a_process_with_fewer_shards_has_its_address() {
+    let (mut model, process_ids) = create_model_with_two_shards(0, 3, 1);
+    let old_ids = list_shards(&model, process_ids[0]);
+    let id = model.add_nodes(1, 1)[0];
+    model.map.nodes.insert(id, NodeRecord { id, process_id: id, ..model.map.nodes[&process_ids[0]].clone() });
+    old_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Down, false));
+    model.converge_placement();
+    for group in model.map.groups.values() {
+        assert!(!group.members.iter().any(|node_id| old_ids.contains(node_id)), "{group:?}");
+    }
+}
+
+#[test]
+fn test_target_that_shrinks_loses_its_removed_node_and_not_its_retired_shard() {
+    for (removed_index, retiring_index) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let (mut model, process_ids) = create_model_with_two_shards(0, 3, 2);
+        let removed_ids = list_shards(&model, process_ids[removed_index]);
+        removed_ids.iter().for_each(|&node_id| model.set_state(node_id, NodeState::Removed, true));
+        for node in model.map.nodes.values_mut() {
+            node.is_gateway_only = node.process_id == process_ids[retiring_index] && node.shard_index == 1;
+        }
+        model.run_placement_round();
+        for group in model.map.groups.values() {
+            let kept_count = group.target_members.iter().filter(|node_id| !removed_ids.contains(node_id)).count();
+            assert_eq!(kept_count, 2, "removed_ids={removed_ids:?}, {group:?}");
+        }
     }
 }
