@@ -254,7 +254,8 @@ pub(crate) struct NodeDescription {
     pub is_clock_unsynchronized: bool,
     /// The node runs on a copy from before its cluster grew, so it describes no group and no replica.
     pub is_old_copy: bool,
-    /// One of these must answer the node before it accepts the unknown nodes that contact it.
+    /// One of these must answer the node before it accepts the unknown nodes that contact it. The node's own id means
+    /// [`Self::has_newer_unknown_peer`] instead, since the released format has no field for that.
     pub awaited_known_nodes: Vec<NodeId>,
     /// Differs between the starts of the node.
     pub process_nonce: u64,
@@ -262,4 +263,11 @@ pub(crate) struct NodeDescription {
     /// See [`crate::LocalNode::find_disk_objection`].
     pub disk_objection: Option<String>,
     pub versions: crate::NodeVersions,
+}
+
+impl NodeDescription {
+    /// Returns whether an unknown node has shown the node a newer map, which it has not taken.
+    pub fn has_newer_unknown_peer(&self) -> bool {
+        self.awaited_known_nodes.contains(&self.node_id)
+    }
 }

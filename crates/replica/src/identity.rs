@@ -17,6 +17,14 @@ pub(crate) fn compute_next_era_term(term: Term) -> Term {
     (term / TERMS_PER_ERA + 1) * TERMS_PER_ERA
 }
 
+/// Trusted disks never exhaust the eras between two recoveries.
+const TERMS_PER_RECOVERY: Term = 1 << 48;
+
+/// Returns a term above any that an absent member can have reached by elections and trusted disks since `term`.
+pub(crate) fn compute_recovery_term(term: Term) -> Term {
+    (term / TERMS_PER_RECOVERY + 1) * TERMS_PER_RECOVERY
+}
+
 /// A Raft id: the node id in the upper 40 bits and a random nonce in the lower 24.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ReplicaId(pub u64);

@@ -1,7 +1,8 @@
 //! Finds the groups that have lost their quorum permanently, and the replica from which each can be recovered.
 //!
-//! Invariant: a group counts as lost only if every node that may host it is removed or has answered, and no answering
-//! replica can form a quorum without removed nodes. So only removed nodes can continue its old history.
+//! Invariants: a group counts as lost only if every node that may host it is removed or has answered, and no answering
+//! replica can form a quorum without removed nodes. So only removed nodes can continue its old history. No group is
+//! recovered while an answering node has a newer replica of it, or has a newer map or an unknown peer that can lead to one.
 
 use super::find_leaders;
 use crate::messages::NodeDescription;
@@ -25,7 +26,56 @@ pub(crate) fn find_survivors(
         Ok(survivor) => Ok((group.id, survivor)),
         Err(reason) => Err(format!("group_id={} has no leader, and {reason}", group.id)),
     };
-    groups.filter(|group| !leaders.contains_key(&group.id)).map(find_entry).collect()
+    let lost_groups = groups.filter(|group| !leaders.contains_key(&group.id));
+    let survivors = lost_groups.map(find_entry).collect::<Result<BTreeMap<_, _>, _>>()?;
+    if !survivors.is_empty() {
+        check_maps(map, descriptions, &survivors)?;
+    }
+    Ok(survivors)
+}
+
+fn format_node(map: &ClusterMap, node_id: NodeId) -> String {
+    match map.nodes.get(&node_id) {
+        Some(node) => format!("node {} at {}", node.process_id, node.get_process_address()),
+        None => format!("node {node_id}"),
+    }
+}
+
+/// Checks that `map` has every node that can have a newer replica, as far as the answering nodes can tell.
+fn check_maps(
+    map: &ClusterMap,
+    descriptions: &Descriptions,
+    survivors: &BTreeMap<GroupId, Survivor>,
+) -> Result<(), String> {
+    let nodes = descriptions.values().filter(|node| !node.is_old_copy);
+    if let Some(node) = nodes.clone().find(|node| node.map_version > map.version) {
+        return Err(format!(
+            "{} has a newer cluster map than this node, and can know of newer replicas; repeat the commands through it, \
+             or stop it if it is left from before a rollback of all disks",
+            format_node(map, node.node_id)
+        ));
+    }
+    // A controller that has a leader has registered every node of its history.
+    let Some(&(controller_node_id, _)) = survivors.get(&GroupId::CONTROLLER) else { return Ok(()) };
+    if descriptions[&controller_node_id].map_version < map.version {
+        return Err(format!(
+            "the survivor of the controller, {}, does not have the newest map yet; repeat `coppice admin remove-node` \
+             through it",
+            format_node(map, controller_node_id)
+        ));
+    }
+    // A node with an older map can also be in contact with one that `map` has, and then matters only as a survivor.
+    let is_relevant = |node: &&NodeDescription| {
+        node.map_version == map.version || survivors.values().any(|&(node_id, _)| node_id == node.node_id)
+    };
+    match nodes.filter(is_relevant).find(|node| node.has_newer_unknown_peer()) {
+        Some(node) => Err(format!(
+            "{} is in contact with a node that joined without its knowledge, and that can have newer replicas; repeat \
+             the commands through that later node, or stop it if its data is to be discarded",
+            format_node(map, node.node_id)
+        )),
+        None => Ok(()),
+    }
 }
 
 fn find_survivor(map: &ClusterMap, descriptions: &Descriptions, group: &GroupRecord) -> Result<Survivor, String> {
@@ -33,7 +83,7 @@ fn find_survivor(map: &ClusterMap, descriptions: &Descriptions, group: &GroupRec
     let replicas = nodes.filter_map(|node| {
         Some((node.node_id, &node.replicas.iter().find(|replica| replica.group_id == group.id)?.survivor))
     });
-    let replicas: Vec<_> = replicas.collect();
+    let mut replicas: Vec<_> = replicas.collect();
     let known_members = replicas.iter().flat_map(|(_, replica)| &replica.member_nodes);
     let mut silent_nodes: BTreeSet<_> = known_members.chain(&group.members).chain(&group.target_members).collect();
     silent_nodes
@@ -45,18 +95,23 @@ fn find_survivor(map: &ClusterMap, descriptions: &Descriptions, group: &GroupRec
              permanently lost"
         ));
     }
-    if replicas.iter().any(|(_, replica)| replica.is_rejoining || !replica.lacks_quorum) {
-        return Err("its replicas may still elect one, or wait for a node that `coppice status` names".into());
+    let newest = replicas.iter().max_by_key(|(node_id, replica)| (replica.last_position, replica.is_intact, *node_id));
+    let &(survivor_id, survivor) =
+        newest.ok_or("no replica of it is left; restore a backup, or run `coppice salvage`")?;
+    // A replica that the group has replaced can be unaware of the removals, but no quorum would elect it.
+    replicas.retain(|(node_id, _)| *node_id == survivor_id || survivor.member_nodes.contains(node_id));
+    if let Some(&(node_id, _)) = replicas.iter().find(|(_, replica)| replica.is_rejoining || !replica.lacks_quorum) {
+        return Err(format!(
+            "its replicas may still elect one, or wait for a node that `coppice status` names; if that node is already \
+             removed, repeat `coppice admin remove-node` through {}",
+            format_node(map, node_id)
+        ));
     }
-    // The nodes have no other way to learn a version of the map that the survivor of the controller has missed.
-    let newest_version = descriptions.values().map(|node| node.map_version).max();
-    if replicas.iter().any(|(node_id, _)| Some(descriptions[node_id].map_version) < newest_version)
-        && group.id == GroupId::CONTROLLER
-    {
-        return Err("its surviving replica's node does not have the newest map yet".into());
+    if !survivor.is_intact {
+        return Err(format!(
+            "its newest replica, on {}, is damaged; restore a backup, or run `coppice salvage`",
+            format_node(map, survivor_id)
+        ));
     }
-    let intact_replicas = replicas.iter().filter(|(_, replica)| replica.is_intact);
-    let survivor = intact_replicas.max_by_key(|(node_id, replica)| (replica.last_position, *node_id));
-    let survivor = survivor.ok_or("no intact replica of it is left; restore a backup, or run `coppice salvage`")?;
-    Ok((survivor.0, survivor.1.last_position))
+    Ok((survivor_id, survivor.last_position))
 }

@@ -106,6 +106,10 @@ impl Bootstrap {
         }
     }
 
+    pub fn get_uptime(&self, now: MonotonicTime) -> Duration {
+        now - self.started_at
+    }
+
     pub fn is_initiator(&self) -> bool {
         self.is_initiator
     }

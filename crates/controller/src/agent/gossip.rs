@@ -5,7 +5,11 @@
 //! reaches an emptied node that has no usable join address.
 //!
 //! Members do not pull from a gateway, whose map outlives a rollback of all data nodes. Only a cluster's single data
-//! node does, because a gateway can be the only peer that knows of a growth since its disk was copied.
+//! node does, because a gateway can be the only peer that knows of a growth since its disk was copied. So does a node
+//! whose controller is lost, because a gateway can be the only peer with the last version.
+//!
+//! A member that does not reach the controller also pings the data nodes that are down. One that returns can have missed
+//! the arrival of every running node, and must learn of them before it takes part in a recovery.
 
 use super::Agent;
 use super::known_nodes::{DiskState, PeerKind};
@@ -19,6 +23,8 @@ use std::{collections::BTreeSet, time::Duration};
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
 const REDISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const SUCCESSOR_COUNT: usize = 2;
+/// The most nodes that are down, and that a member pings in one interval.
+const DOWN_PING_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_PULL_TIMEOUT_EXPONENT: u32 = 3;
@@ -34,6 +40,8 @@ pub(super) struct Gossip {
     next_unknown_pull_at: MonotonicTime,
     unknown_pull_count: usize,
     next_join_ping_at: MonotonicTime,
+    /// The number of pings to nodes that are down, which go to each in turn.
+    down_ping_count: usize,
     /// From this time until its first update, a restarted node suspects that all addresses in its map are outdated.
     rediscovery_at: Option<MonotonicTime>,
 }
@@ -78,13 +86,19 @@ impl Agent {
     }
 
     pub(super) fn pull_map(&mut self, now: MonotonicTime, address: &PeerAddress, version: u64, kind: PeerKind) {
-        if version <= self.get_map().version || (kind == PeerKind::Gateway && self.has_other_data_node()) {
+        if version <= self.get_map().version
+            || (kind == PeerKind::Gateway && self.has_other_data_node() && !self.has_lost_controller())
+        {
             return;
         }
         if kind == PeerKind::Known || !self.is_data_node() {
             let known_position = self.get_map().get_position();
             self.start_pull(now, address, PeerMessage::PullMap { known_position });
-        } else if kind == PeerKind::UnknownDataNode || self.copy.state == DiskState::Rejoining {
+        } else if kind == PeerKind::UnknownDataNode
+            || self.copy.state == DiskState::Rejoining
+            || self.has_lost_controller()
+        {
+            self.history_conflicts.newer_unknown_node = Some((now, version, address.clone()));
             self.handle_unknown_sender(now, address);
         }
     }
@@ -148,6 +162,15 @@ impl Agent {
         let iterate_members = || self.copy.published.iterate_nodes_from(own.id).filter(is_other_member);
         let mut addresses: BTreeSet<&PeerAddress> =
             iterate_members().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
+        if own.shard_index == 0 && !self.is_controller_reachable(now) {
+            let is_down =
+                |node: &&NodeRecord| node.state != NodeState::Up && node.shard_index == 0 && !node.is_gateway_only;
+            let down_nodes = Vec::from_iter(iterate_members().filter(is_down));
+            for _ in 0..DOWN_PING_COUNT.min(down_nodes.len()) {
+                addresses.insert(&down_nodes[self.gossip.down_ping_count % down_nodes.len()].peer_address);
+                self.gossip.down_ping_count += 1;
+            }
+        }
         let is_join_ping_due = now >= self.gossip.next_join_ping_at || !self.is_in_cluster();
         if is_join_ping_due {
             self.gossip.next_join_ping_at = now + get_report_interval(map);

@@ -9,16 +9,19 @@ use super::tasks::{Reply, Target};
 use crate::admin::lost_groups::{Survivor, find_survivors};
 use crate::controller::build_recovery_effect;
 use crate::messages::{Answer, ControllerRequest, ControllerResponse, Query, encode_catalog_request};
-use crate::{AdminError, AdminResponse, AgentOutput, GroupRecovery, RecoveredGroup};
+use crate::{AdminError, AdminResponse, AgentOutput, GroupRecovery, HostedReplica, RecoveredGroup};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
     LossReport, MonotonicTime, NodeId, RecoveryProgress, StreamChange, TableChange, TableSettings, Term, decode,
+    parse_shard_address,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Long enough for an election, a rejoin and the spread of a map.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(8);
+/// A process that has not reached the controller gives the running nodes that its map lacks this long to make contact.
+const CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -43,6 +46,8 @@ pub(super) struct RecoveryRun {
     accepts_data_loss: bool,
     deadline: MonotonicTime,
     phase: Phase,
+    /// The nodes to which the survey has sent this node's pending removals.
+    notified_ids: BTreeSet<NodeId>,
 }
 
 fn join_ids<'a>(group_ids: impl IntoIterator<Item = &'a GroupId>) -> String {
@@ -55,7 +60,8 @@ fn describe_repetition(group_ids: &BTreeSet<GroupId>) -> String {
 
 impl RecoveryRun {
     pub fn new(now: MonotonicTime, group_ids: BTreeSet<GroupId>, accepts_data_loss: bool) -> Box<Self> {
-        Box::new(Self { group_ids, accepts_data_loss, deadline: now + SURVEY_TIMEOUT, phase: Phase::Survey(None) })
+        let (deadline, phase) = (now + SURVEY_TIMEOUT, Phase::Survey(None));
+        Box::new(Self { group_ids, accepts_data_loss, deadline, phase, notified_ids: BTreeSet::new() })
     }
 
     pub fn add_reply(&mut self, target: &Target, reply: Reply) {
@@ -161,15 +167,49 @@ impl Agent {
         }
     }
 
-    fn finish_survey(&self, now: MonotonicTime, mut run: Box<RecoveryRun>, descriptions: &Descriptions) -> StepResult {
+    /// A node that was down or unknown during `remove-node` has no controller from which it could learn of it.
+    fn forward_removals_to_replicas(&mut self, run: &mut RecoveryRun, descriptions: &Descriptions) {
+        let removed_ids = &self.copy.removed_nodes;
+        let is_unaware = |replica: &HostedReplica| {
+            (replica.survivor.is_rejoining || !replica.survivor.lacks_quorum)
+                && replica.survivor.member_nodes.iter().any(|node_id| removed_ids.contains(node_id))
+        };
+        let nodes = descriptions.values().filter(|node| node.replicas.iter().any(is_unaware));
+        let nodes = nodes.filter_map(|node| self.get_map().nodes.get(&node.node_id));
+        for address in
+            Vec::from_iter(nodes.filter(|node| run.notified_ids.insert(node.id)).map(|node| node.peer_address.clone()))
+        {
+            self.forward_removals(address);
+        }
+    }
+
+    fn finish_survey(
+        &mut self,
+        now: MonotonicTime,
+        mut run: Box<RecoveryRun>,
+        descriptions: &Descriptions,
+    ) -> StepResult {
+        if !self.reporting.has_reached_controller() && self.bootstrap.get_uptime(now) < CONTACT_TIMEOUT {
+            run.deadline = now + SURVEY_TIMEOUT;
+            return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL));
+        }
         let map = self.get_map();
         if let Some(id) = run.group_ids.iter().find(|id| !map.groups.contains_key(id)) {
             return Err(AdminError::NotFound(format!("group_id={id} is not in the cluster")));
         }
         let survivors = match find_survivors(map, descriptions) {
             Ok(survivors) => survivors,
-            Err(_) if now < run.deadline => return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL)),
-            Err(reason) => return Err(AdminError::Refused(reason)),
+            Err(_) if now < run.deadline => {
+                self.forward_removals_to_replicas(&mut run, descriptions);
+                return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL));
+            }
+            Err(mut reason) => {
+                if let Some(address) = self.find_newer_unknown_node(now) {
+                    let address = parse_shard_address(address).0;
+                    reason += &format!("; the node at {address} is running, and this node cannot take its map");
+                }
+                return Err(AdminError::Refused(reason));
+            }
         };
         run.find_refusal(&survivors).map_or(Ok(()), |reason| Err(AdminError::Refused(reason)))?;
         // The controller stores no report.

@@ -27,6 +27,8 @@ pub(super) struct HistoryConflicts {
     refused_addresses: Vec<PeerAddress>,
     /// When a message of an unknown data node was last ignored.
     pub unknown_contact_at: Option<MonotonicTime>,
+    /// The time, the map version and the address of the last unknown node that has shown a newer map.
+    pub newer_unknown_node: Option<(MonotonicTime, u64, PeerAddress)>,
 }
 
 impl Agent {
@@ -80,6 +82,12 @@ impl Agent {
         }
     }
 
+    /// Returns the address of an unknown node that has recently shown a map which is still newer than this node's.
+    pub(super) fn find_newer_unknown_node(&self, now: MonotonicTime) -> Option<&PeerAddress> {
+        let (time, version, address) = self.history_conflicts.newer_unknown_node.as_ref()?;
+        (now - *time < get_down_timeout(self.get_map()) && *version > self.get_map().version).then_some(address)
+    }
+
     /// Returns the known nodes of which one must answer before this node accepts an unknown one that has contacted it.
     pub(super) fn list_awaited_known_nodes(&self, now: MonotonicTime) -> Vec<NodeId> {
         let is_recent = |time| now - time < get_down_timeout(self.get_map());
@@ -107,7 +115,8 @@ impl Agent {
         }
         for description in descriptions.values() {
             let Some(node) = self.get_map().nodes.get(&description.node_id) else { continue };
-            let awaited_nodes = &description.awaited_known_nodes;
+            let awaited_nodes =
+                &Vec::from_iter(description.awaited_known_nodes.iter().copied().filter(|&id| id != node.id));
             if description.is_old_copy {
                 add_conflict(&node.peer_address, HistoryConflictKind::OldCopy, &[], OLD_COPY_PROBLEM);
             } else if !awaited_nodes.is_empty() && !awaited_nodes.iter().any(|id| descriptions.contains_key(id)) {

@@ -5,8 +5,8 @@
 //! replicas. See `journal/decisions/700-known-nodes.md`.
 //!
 //! Invariant: from a reboot until a controller's leader that it knows has answered it, a node comes to know further nodes
-//! only through those that it knows. The one exception needs all of those to have left the cluster, and ends before any
-//! replica of the process finishes its rejoin.
+//! only through those that it knows. The one exception needs all of those to have left the cluster. It ends before any
+//! replica of the process finishes its rejoin, unless an operator's removals have ended the controller's quorum.
 
 use super::Agent;
 use crate::LocalNode;
@@ -108,6 +108,14 @@ impl Agent {
         self.get_map().nodes.values().filter(|node| self.is_known_by_map(node.id) && !self.is_in_own_process(node))
     }
 
+    /// Returns whether the members of the controller that are not removed are no majority. Until a recovery starts an
+    /// epoch, no map can then confirm this node's, and the recovery must continue from the newest one.
+    pub(super) fn has_lost_controller(&self) -> bool {
+        let map = self.get_map();
+        let members = map.get_controller_members();
+        !members.is_empty() && 2 * members.iter().filter(|&&id| map.is_node_removed(id)).count() >= members.len()
+    }
+
     /// Returns whether this data node may take `map`, which descends from its own, from a node that it does not know.
     pub(super) fn can_take_unknown_map(&self, node: &dyn LocalNode, kind: PeerKind, map: &ClusterMap) -> bool {
         let own = &self.config.node;
@@ -120,10 +128,12 @@ impl Agent {
         // A gateway can be the only running node that knows of the growth of a one-node cluster.
         let shows_growth = !self.has_other_data_node()
             && map.nodes.values().any(|node| !node.is_gateway_only && !self.is_in_own_process(node));
-        self.copy.state == DiskState::Rejoining
-            && own.shard_index == 0
-            && !known_ids.any(is_remaining)
-            && (kind != PeerKind::Gateway || shows_growth)
+        let is_alone = own.shard_index == 0 && !known_ids.any(is_remaining);
+        if self.has_lost_controller() {
+            let is_new_data_node = |node: &NodeRecord| !node.is_gateway_only && !self.get_map().has_data_node(node.id);
+            return is_alone || self.copy.state == DiskState::Confirmed || !map.nodes.values().any(is_new_data_node);
+        }
+        self.copy.state == DiskState::Rejoining && is_alone && (kind != PeerKind::Gateway || shows_growth)
     }
 
     /// Notes that the node has started without a valid restart marker. The resulting [`crate::AgentOutput::Persist`] must

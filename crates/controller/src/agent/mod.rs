@@ -308,7 +308,10 @@ impl Agent {
                         Some(self.describe_node(now, node))
                     }
                     Query::TrustDisk { process_nonce } => {
-                        self.outputs.extend((process_nonce == self.process_nonce).then_some(AgentOutput::TrustDisk));
+                        if process_nonce == self.process_nonce {
+                            self.trust_stored_map();
+                            self.outputs.push(AgentOutput::TrustDisk);
+                        }
                         Some(self.describe_node(now, node))
                     }
                     Query::Remove(node_ids) => {
@@ -331,6 +334,8 @@ impl Agent {
 
     fn describe_node(&self, now: MonotonicTime, node: &dyn LocalNode) -> Answer {
         let is_old_copy = self.is_old_copy();
+        let mut awaited_known_nodes = self.list_awaited_known_nodes(now);
+        awaited_known_nodes.extend(self.find_newer_unknown_node(now).map(|_| self.config.node.id));
         Answer::Description(NodeDescription {
             node_id: self.config.node.id,
             is_clock_unsynchronized: self.is_clock_unsynchronized(),
@@ -342,7 +347,7 @@ impl Agent {
             map_version: self.get_map().version,
             disk_objection: (node.find_disk_objection())
                 .or_else(|| is_old_copy.then(|| "it is a copy from before the cluster grew".into())),
-            awaited_known_nodes: self.list_awaited_known_nodes(now),
+            awaited_known_nodes,
             degradation: self.config.node.degradation,
             versions: self.versions.clone(),
         })

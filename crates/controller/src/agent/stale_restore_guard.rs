@@ -3,12 +3,13 @@
 //! Such a disk equals that of a rebooted one-node cluster, so only the join addresses can tell them apart. The node
 //! stores them, and keeps those of earlier starts until it starts on a disk that is known to be current.
 //!
-//! Invariant: a cluster of one node admits another only after one of that node's join addresses has answered as another
-//! node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has
+//! Invariant: a cluster that has only ever had one node admits another only after one of that node's join addresses has
+//! answered as another node. A restarted node that is the whole placement of a group trusts its disk only after each required peer has
 //! answered without a newer map, or, if it is a gateway, without another data node. The required peers are the other
-//! nodes of its map or, if there are none, its join addresses.
+//! nodes of its map or, if there are none, its join addresses, except those of removed nodes.
 
 use super::Agent;
+use super::known_nodes::DiskState;
 use crate::messages::PeerMessage;
 use coppicedb_protocol::{GroupRecord, NodeRecord, NodeState, PeerAddress, is_same_process};
 use std::collections::BTreeSet;
@@ -62,6 +63,16 @@ impl Agent {
         self.get_map().nodes.values().filter(|node| !self.is_in_own_process(node) && node.state != NodeState::Removed)
     }
 
+    /// Returns the removed nodes of other processes.
+    fn iterate_removed_records(&self) -> impl Iterator<Item = &NodeRecord> {
+        self.get_map().nodes.values().filter(|node| !self.is_in_own_process(node) && node.state == NodeState::Removed)
+    }
+
+    /// Returns whether `address` is that of a removed data node, which can have no successor.
+    fn is_removed_address(&self, address: &str) -> bool {
+        self.iterate_removed_records().any(|node| !node.is_gateway_only && is_same_process(&node.peer_address, address))
+    }
+
     pub(super) fn has_other_data_node(&self) -> bool {
         self.iterate_other_nodes().any(|node| !node.is_gateway_only)
     }
@@ -71,6 +82,7 @@ impl Agent {
         !self.stale_restore_guard.has_other_join_node
             && self.is_in_cluster()
             && self.iterate_other_nodes().next().is_none()
+            && !self.iterate_removed_records().any(|node| !node.is_gateway_only)
     }
 
     /// Returns whether the node at `address` may receive the map.
@@ -84,7 +96,8 @@ impl Agent {
         let required_peers = self.iterate_other_nodes().filter(|node| !node.is_gateway_only || !has_other_data_node);
         let mut addresses: Vec<_> = required_peers.map(|node| node.peer_address.clone()).collect();
         if addresses.is_empty() {
-            addresses.extend(self.stale_restore_guard.join_addresses.iter().cloned());
+            let join_addresses = self.stale_restore_guard.join_addresses.iter();
+            addresses.extend(join_addresses.filter(|address| !self.is_removed_address(address)).cloned());
         }
         addresses.retain(|address| {
             *address != self.config.node.peer_address && !self.stale_restore_guard.answered_addresses.contains(address)
@@ -112,6 +125,10 @@ impl Agent {
         self.stale_restore_guard.is_map_unconfirmed = !addresses.is_empty();
         if self.is_standalone() {
             addresses = self.list_unanswered_required_peers();
+        } else if self.copy.state == DiskState::Rejoining && !self.has_other_data_node() {
+            // These are not awaited, but a successor that answers during the rejoin shows that the cluster has grown.
+            let join_addresses = self.stale_restore_guard.join_addresses.iter();
+            addresses.extend(join_addresses.filter(|address| self.is_removed_address(address)).cloned());
         }
         for address in addresses {
             self.send_message(address.clone(), PeerMessage::Probe { nonce: self.stale_restore_guard.nonce, address });
@@ -121,6 +138,11 @@ impl Agent {
     /// Makes the node wait for the nodes of a map that it has taken from an unknown node.
     pub(super) fn restart_restore_guard(&mut self) {
         self.stale_restore_guard.is_map_unconfirmed = true;
+    }
+
+    /// Takes an operator's word that the disk is current, so that no further answer is needed.
+    pub(super) fn trust_stored_map(&mut self) {
+        self.stale_restore_guard.is_map_unconfirmed = false;
     }
 
     pub(super) fn answer_probe(&mut self, sender_address: PeerAddress, nonce: u64, address: PeerAddress) {

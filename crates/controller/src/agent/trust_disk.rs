@@ -29,7 +29,10 @@ pub(super) struct DiskTrust {
 
 fn list_waiting_groups<'a>(descriptions: impl Iterator<Item = &'a NodeDescription>) -> BTreeSet<GroupId> {
     let replicas = descriptions.flat_map(|description| &description.replicas);
-    replicas.filter(|replica| !replica.awaited_nodes.is_empty()).map(|replica| replica.group_id).collect()
+    replicas
+        .filter(|replica| replica.survivor.is_rejoining || !replica.awaited_nodes.is_empty())
+        .map(|replica| replica.group_id)
+        .collect()
 }
 
 impl Agent {

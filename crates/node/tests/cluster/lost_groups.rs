@@ -1,7 +1,10 @@
 //! Groups that lose two of their replicas permanently. The simulator covers migrations and transactions.
 
 use crate::harness::*;
+use crate::reboots::reboot_node;
+use crate::rollbacks::{EXTRA_INDEX, create_cluster_with_gateway};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
+use coppicedb_node::NodeConfig;
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -121,4 +124,183 @@ fn test_recovery_keeps_the_uncommitted_writes_of_its_survivor() {
 
     recover_groups(&mut cluster, survivor, true).unwrap();
     table.assert_values(&mut cluster, survivor, 0..1, 2);
+}
+
+fn crash_nodes<const N: usize>(cluster: &mut Cluster, indexes: [usize; N]) -> [NodeId; N] {
+    let node_ids = indexes.map(|index| cluster.get_node(index).get_node_id());
+    indexes.into_iter().for_each(|index| cluster.crash_node(index));
+    node_ids
+}
+
+/// Returns a cluster in which nodes 0 to 2 are down, and the ids of the lost nodes 1 and 2. Node 0 has the value 1 in its
+/// items. It has never heard of node 3, which has replaced it, and has the value 2.
+fn lose_peers_of_replacement() -> (Cluster, Table, [NodeId; 2]) {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(3 * SECOND);
+    cluster.crash_node(0);
+    cluster.add_node_with_config(NodeConfig {
+        join_addresses: [1, 2].map(create_address).into(),
+        ..NodeConfig::new(create_address(3))
+    });
+    cluster.advance_time(60 * SECOND);
+    cluster.wait_for_replication();
+    table.put_items(&mut cluster, 3, 0..8, 2);
+    cluster.advance_time(3 * SECOND);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    (cluster, table, node_ids)
+}
+
+#[test]
+fn test_recovery_through_either_node_starts_from_the_replacement_and_not_from_the_replaced_node() {
+    for (gateway, is_rebooted) in [(0, true), (0, false), (3, true), (3, false)] {
+        let (mut cluster, table, node_ids) = lose_peers_of_replacement();
+        if is_rebooted {
+            reboot_node(&mut cluster, 0)
+        } else {
+            cluster.start_node(0)
+        }
+        node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, gateway, node_id));
+        let result = recover_groups(&mut cluster, gateway, true);
+        assert!(result.is_ok(), "gateway={gateway}, is_rebooted={is_rebooted}, result={result:?}");
+        table.assert_values(&mut cluster, gateway, 0..8, 2);
+        cluster.add_node_with_config(NodeConfig {
+            join_addresses: vec![create_address(3)],
+            ..NodeConfig::new(create_address(4))
+        });
+        cluster.advance_time(20 * SECOND);
+        cluster.wait_for_replication();
+        table.assert_values(&mut cluster, 0, 0..8, 2);
+    }
+}
+
+#[test]
+fn test_replaced_node_that_has_finished_its_rejoin_takes_the_map_of_its_replacement() {
+    let (mut cluster, table, node_ids) = lose_peers_of_replacement();
+    cluster.crash_node(3);
+    reboot_node(&mut cluster, 0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    cluster.poll_until(|cluster| !cluster.get_node(0).get_replica_host().is_rejoining());
+    cluster.start_node(3);
+    cluster.advance_time(2 * SECOND);
+    recover_groups(&mut cluster, 0, true).unwrap();
+    table.assert_values(&mut cluster, 0, 0..8, 2);
+}
+
+#[test]
+fn test_recovery_is_refused_while_an_unknown_node_makes_contact() {
+    let (mut cluster, _, node_ids) = lose_peers_of_replacement();
+    // Node 0 gets no map from node 3.
+    cluster.blocked_links.insert((0, 3));
+    reboot_node(&mut cluster, 0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    assert_refused(recover_groups(&mut cluster, 0, true), "the node at 3");
+}
+
+/// Returns a cluster whose node 0 has been recovered from the loss of the other two.
+fn recover_last_node() -> (Cluster, Table) {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(SECOND);
+    crash_nodes(&mut cluster, [1, 2]).into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    recover_groups(&mut cluster, 0, true).unwrap();
+    cluster.advance_time(5 * SECOND);
+    (cluster, table)
+}
+
+fn add_nodes_and_wait_for_replication(cluster: &mut Cluster) {
+    for index in [3, 4] {
+        let join_addresses = [0, 3, 4].map(create_address).into();
+        cluster.add_node_with_config(NodeConfig { join_addresses, ..NodeConfig::new(create_address(index)) });
+    }
+    cluster.wait_for_replication();
+}
+
+#[test]
+fn test_last_node_admits_nodes_at_new_addresses_after_its_recovery() {
+    let (mut cluster, table) = recover_last_node();
+    add_nodes_and_wait_for_replication(&mut cluster);
+    table.assert_values(&mut cluster, 4, 0..8, 1);
+}
+
+#[test]
+fn test_last_node_waits_for_no_removed_node_when_it_reboots_after_its_recovery() {
+    let (mut cluster, table) = recover_last_node();
+    reboot_node(&mut cluster, 0);
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+    add_nodes_and_wait_for_replication(&mut cluster);
+}
+
+#[test]
+fn test_last_node_can_be_recovered_after_a_reboot_that_follows_the_removals() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(SECOND);
+    crash_nodes(&mut cluster, [1, 2]).into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    reboot_node(&mut cluster, 0);
+    recover_groups(&mut cluster, 0, true).unwrap();
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+fn test_trusted_disk_ends_the_wait_for_a_join_address_that_is_no_node_of_the_map() {
+    let (mut cluster, table) = recover_last_node();
+    cluster.configs[0].join_addresses.push(create_address(9));
+    reboot_node(&mut cluster, 0);
+    cluster.advance_time(10 * SECOND);
+    assert!(cluster.get_node(0).get_replica_host().is_rejoining());
+    let node_id = cluster.get_node(0).get_node_id();
+    cluster.execute_admin_request(0, AdminRequest::TrustDisk { node_id }).unwrap();
+    table.assert_values(&mut cluster, 0, 0..8, 1);
+}
+
+#[test]
+fn test_recovery_has_a_higher_term_than_lost_members_that_trusted_a_disk() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let get_term = |cluster: &mut Cluster, index| {
+        cluster.get_node(index).get_replica_host().get_status(table.0.root_group_id).unwrap().term
+    };
+    cluster.advance_time(SECOND);
+    cluster.crash_node(0);
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(3 * SECOND);
+    let node_id = cluster.get_node(1).get_node_id();
+    cluster.execute_admin_request(1, AdminRequest::TrustDisk { node_id }).unwrap();
+    for index in [1, 2, 1, 2] {
+        cluster.crash_node(index);
+        cluster.start_node(index);
+        cluster.advance_time(3 * SECOND);
+    }
+    let lost_term = get_term(&mut cluster, 1);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    cluster.start_node(0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    recover_groups(&mut cluster, 0, true).unwrap();
+    assert!(get_term(&mut cluster, 0) > lost_term, "lost_term={lost_term}");
+}
+
+#[test]
+fn test_recovered_controller_has_the_table_that_only_a_gateway_knows() {
+    for is_rebooted in [false, true] {
+        let (mut cluster, _) = create_cluster_with_gateway(3);
+        cluster.advance_time(3 * SECOND);
+        cluster.crash_node(2);
+        Table::create_dated_table(&mut cluster, "later", Duration::ZERO);
+        cluster.advance_time(6 * SECOND);
+        let node_ids = crash_nodes(&mut cluster, [0, 1]);
+        if is_rebooted {
+            reboot_node(&mut cluster, 2)
+        } else {
+            cluster.start_node(2)
+        }
+        node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 2, node_id));
+        recover_groups(&mut cluster, 2, true).unwrap();
+        let request = ClientRequest::Catalog(CatalogRequest::Describe { name: "later".into() });
+        let result = cluster.execute_request(EXTRA_INDEX, request);
+        assert!(matches!(result, Ok(ClientResponse::Catalog(CatalogResponse::Table(_)))), "result={result:?}");
+    }
 }

@@ -1,6 +1,6 @@
 //! Restarts a group that has lost its quorum permanently, from one surviving replica.
 //!
-//! Invariant: one log record commits the survivor's whole log and makes it the only voter, in a term of the next era. No
+//! Invariant: one log record commits the survivor's whole log and makes it the only voter, in a term of a later era. No
 //! former member can have such a term, so none of them leads it, or passes for a more recent replica.
 
 use coppicedb_protocol::{Effect, SurvivorStatus};
@@ -8,7 +8,7 @@ use raft::INVALID_ID;
 
 use super::Replica;
 use crate::context::Context;
-use crate::identity::{CommittedState, Configuration, compute_next_era_term};
+use crate::identity::{CommittedState, Configuration, compute_next_era_term, compute_recovery_term};
 use crate::log::Payload;
 use crate::records::Record;
 
@@ -27,7 +27,7 @@ impl Replica {
     /// Its uncommitted entries are kept, because the lost members can have committed them. `effects` follow them.
     pub fn become_sole_voter(&mut self, context: &mut Context, effects: Vec<Effect>) {
         let (group_id, last_index) = (self.core.group_id, self.core.raft.raft_log.last_index());
-        let term = compute_next_era_term(self.core.raft.term);
+        let term = compute_recovery_term(self.core.raft.term);
         tracing::warn!(%group_id, last_index, term, "recovering the group from this replica, on an operator's word");
         let configuration =
             Configuration { index: last_index + 2, voters: vec![self.core.id], learners: Vec::new(), exchange: None };

@@ -1,0 +1,35 @@
+# Bug 604: `recover-group` restarted from a node that was replaced long ago
+
+**Found by** the independent test of membership, on real processes.
+
+**Symptom.** A of A, B and C lost power, and D replaced it. B and C were then lost, and A was started, as the manual says. Through A, the command restarted every group from A, with 20 of the 520 items that the running D had. Through D it was refused.
+
+**Causes.**
+
+1. The survey asks only the nodes of the map, and A's map lacked D.
+2. A rebooted node took an unknown node's map only until its first rejoin ended. The removal that allowed it to take the map also ended the rejoin.
+3. Nothing made D contact A. A shard pings two successors in the order of the ids, and those can all be lost. By reading, this is why the test's control failed once without a reboot.
+4. Through D, A's obsolete replicas counted as able to elect a leader, since A accepts no removal from a node that it does not know.
+5. The same kind: the command chose the newest *intact* replica, so a damaged block on D would have selected A without a word.
+
+**Fix.**
+
+- A node that does not reach the controller pings two of the nodes that its map shows as down in each interval. A process that has never reached the controller gives those pings 4 s.
+- Once removals have ended the controller's quorum, a node that knows no remaining peer takes an unknown node's map in any disk state, if it descends from its own.
+- The survey is refused while a node has a newer map than the surveying one, or is in contact with an unknown node that has one. Its own id in `awaited_known_nodes` carries that fact, so no message has changed.
+- A replica that the newest one no longer lists as a member blocks nothing. The newest replica is the only candidate.
+- The survey forwards its node's removals to the nodes that have missed them.
+
+**Tests.** `test_recovery_through_either_node_starts_from_the_replacement_and_not_from_the_replaced_node`, `test_replaced_node_that_has_finished_its_rejoin_takes_the_map_of_its_replacement` and `test_recovery_is_refused_while_an_unknown_node_makes_contact`.
+
+**Failed attempts.** The first version refused for any unknown contact. Then 21 of 55 simulated recoveries never ended, because emptied nodes had taken the survivor's own map and could not register. A node has a replica only once its map lists it, so only a newer map matters.
+
+The report suggested delaying the end of the rejoin while an unknown node has a newer map. That needs a timeout for maps that never descend, and does not help if D starts a second later.
+
+**Cost.** The command waits up to 4 s on a node that has just started. While the controller is unreachable, each process sends up to four more pings a second.
+
+**Limits.**
+
+- A rollback of all disks can lose the controller's majority before that has elected a leader. If the operator then removes all other restored nodes and leaves a later node running, the last one takes that node's map. Its input is the same as A's.
+- If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
+- A node whose address D's map has as removed gets no ping.
