@@ -22,6 +22,7 @@ def measure_rate(options: argparse.Namespace, skew_ms: float) -> Summary:
     command = f"hot-item --tables={create_table_name()} --warmup=2 --duration={options.duration}"
     command += f" --concurrency={options.concurrency}"
     command += f" --variant {options.variant}" if options.variant else ""
+    command += f" --stream {options.stream}" if options.stream else ""
     with start_cluster(options, options.node_options.split(), Topology(3, options.round_trip_ms, skew_ms)) as cluster:
         summary = cluster.run_bench(command)
     step = summary["steps"][0]
@@ -52,6 +53,7 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=2, help="the delay that the proxies add")
     parser.add_argument("--skew-ms", type=float, default=500, help="the difference between the outermost clocks")
     parser.add_argument("--variant", choices=["mixed", "non-commuting"], help="see docs/reference/benchmarks.md")
+    parser.add_argument("--stream", choices=["keys-only", "both-images"], help="gives the table a stream")
     parser.add_argument("--concurrency", type=int, default=256, help="the number of clients")
     parser.add_argument("--duration", type=int, default=20, help="seconds of each measurement")
     parser.add_argument("--node-options", default="", help="for example --node-options=--fail-fast-conflicts")

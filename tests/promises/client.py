@@ -3,8 +3,8 @@
 Run `create` once, `load` on each client machine until SIGTERM or --duration, and `final` once, after every `load`
 has exited and every fault has ended. Then run `restored` after each `coppice restore --time T --table-suffix -T`.
 `probe` records nothing, and fails unless every endpoint serves all its calls for --duration. `expiry` records nothing
-either, and checks time to live with items that live for --duration. `indexes` and `streams` run beside `load`,
-and check secondary indexes and streams by themselves.
+either, and checks time to live with items that live for --duration. `indexes`, `streams` and `order` run beside
+`load`, and check secondary indexes, streams and the order of a stream's records by themselves.
 """
 
 import argparse
@@ -20,6 +20,7 @@ from pathlib import Path
 
 from expiry import EXPIRY_ATTRIBUTE, build_expiry_times, find_expiry_error
 from indexes import IndexCheck, build_indexed_table, check_idle_indexes
+from order import OrderCheck, build_ordered_table
 from progress import probe_endpoint
 from record import (
     LARGE_HASH_KEY,
@@ -59,6 +60,12 @@ def create_feed_tables(sdk: Sdk, table: str) -> None:
         require_success(sdk, "set_limits", {"table": name, "size_bytes": 16 * 1024, "write_rate": 5})
     options = {"retention_seconds": SHORT_RETENTION_SECONDS}
     require_success(sdk, "set_stream", {"table": f"{table}-streamed-trimmed", "options": options})
+    name = f"{table}-ordered"
+    require_success(sdk, "CreateTable", build_ordered_table(name))
+    require_success(sdk, "set_limits", {"table": name, "size_bytes": 8 * 1024, "write_rate": 5})
+    require_success(sdk, "set_stream", {"table": name, "options": {"is_sharded_by_hash_key": True}})
+    specification = {"StreamEnabled": True, "StreamViewType": "NEW_AND_OLD_IMAGES"}
+    require_success(sdk, "UpdateTable", {"TableName": name, "StreamSpecification": specification})
 
 
 def create_tables(sdk: Sdk, table: str, has_feeds: bool) -> None:
@@ -189,7 +196,7 @@ def parse_address(text: str) -> tuple[str, int]:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument(
-        "command", choices=["create", "load", "probe", "expiry", "indexes", "streams", "final", "restored"]
+        "command", choices=["create", "load", "probe", "expiry", "indexes", "streams", "order", "final", "restored"]
     )
     parser.add_argument("--endpoints", required=True, help="comma-separated URLs, all http:// or all https://")
     parser.add_argument("--credentials-file", required=True, type=Path)
@@ -237,6 +244,10 @@ def run_client() -> None:
     if arguments.command == "streams":
         stop_event = create_stop_event(arguments.duration)
         StreamCheck(f"{arguments.table}-streamed", stop_event).run_until_stopped(create_unrecorded_sdk)
+        return
+    if arguments.command == "order":
+        stop_event = create_stop_event(arguments.duration)
+        OrderCheck(f"{arguments.table}-ordered", stop_event).run_until_stopped(create_unrecorded_sdk)
         return
     # Each thread keeps a connection to each endpoint.
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -342,7 +342,13 @@ def check_roles(cluster: Cluster) -> None:
             raise FaultTestError("; ".join(errors))
 
 
-def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace, create_faults: CreateFaults) -> bool:
+def run_faults(
+    cluster: Cluster,
+    directory: Path,
+    arguments: argparse.Namespace,
+    create_faults: CreateFaults,
+    feed_checks: tuple[str, ...],
+) -> bool:
     """Returns whether purlane verified its table."""
     flags = [f"--endpoints={','.join(node.endpoint for node in cluster.nodes)}"]
     flags += [f"--credentials-file={cluster.credentials_file}"]
@@ -362,7 +368,7 @@ def run_faults(cluster: Cluster, directory: Path, arguments: argparse.Namespace,
             clock_flags += [f"--clock-listen={own_address}"]
             load_flags = [f"--name={name}", f"--seed={arguments.seed}", *CLIENT_FLAGS[name]]
             processes.append(subprocess.Popen([*client, "load", *load_flags, *clock_flags]))
-        processes += [subprocess.Popen([*client, name, f"--seed={arguments.seed}"]) for name in ("indexes", "streams")]
+        processes += [subprocess.Popen([*client, name, f"--seed={arguments.seed}"]) for name in feed_checks]
         faults = create_faults(cluster, directory, client, random.Random(arguments.seed))
         faults.inject_all(arguments.mount_disks)
         time.sleep(1)
@@ -408,6 +414,7 @@ def run_test(
     create_faults: CreateFaults = Faults,
     command_arguments: list[str] | None = None,
     create_cluster: Callable[[Path, Path, Path, int], Cluster] = Cluster,
+    feed_checks: tuple[str, ...] = ("indexes", "streams", "order"),
 ) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
@@ -426,7 +433,7 @@ def run_test(
             if arguments.mount_disks:
                 cluster.mount_disks()
             cluster.bootstrap_cluster()
-            is_verified = run_faults(cluster, directory, arguments, create_faults)
+            is_verified = run_faults(cluster, directory, arguments, create_faults, feed_checks)
             is_passed = print_verdicts(load_calls(directory.glob("*.jsonl.gz")), outage_seconds=0) and is_verified
         except (FaultTestError, RuntimeError, TimeoutError) as error:
             print(f"error: {error}")

@@ -155,7 +155,8 @@ def run_upgrade_test() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments, other_arguments = parser.parse_known_args()
     create_faults = functools.partial(UpgradeFaults, str(arguments.new_binary.resolve()), arguments.seed)
-    run_test(create_faults, [*other_arguments, f"--seed={arguments.seed}"])
+    # The leaders of release 0.2.0 do not keep the order that `order` checks.
+    run_test(create_faults, [*other_arguments, f"--seed={arguments.seed}"], feed_checks=("indexes", "streams"))
 
 
 if __name__ == "__main__":

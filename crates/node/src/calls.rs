@@ -84,6 +84,9 @@ impl Node {
             LeaderOutput::Call { call_id, group_id, request } => {
                 self.start_call(CallOrigin::Leader { id, call_id }, group_id, request, None);
             }
+            LeaderOutput::CallOwner { call_id, request } => {
+                self.start_call(CallOrigin::Leader { id, call_id }, None, request, None);
+            }
             // No coordinator collects votes after its request's deadline.
             LeaderOutput::Recover { attempt, ledger_key, keys, min_age } if min_age > crate::REQUEST_TIMEOUT => {
                 self.run_router(|router, context| router.recover_attempt(context, attempt, ledger_key, keys));

@@ -245,7 +245,9 @@ impl GroupLeader for PartitionLeader {
         if let Some(settlement) = &mut self.settlement {
             return settlement.handle_call_result(call_id, result);
         }
-        if let Some(activation) = handle_step_result(context, &mut self.group, call_id, result) {
+        if self.scheduler.has_owner_call(call_id) {
+            self.scheduler.handle_owner_result(context, &mut self.group, call_id, result);
+        } else if let Some(activation) = handle_step_result(context, &mut self.group, call_id, result) {
             if let Some(range) = &activation.redirected_range {
                 self.scheduler.retry_waiters_in(context, &mut self.group, range);
             }

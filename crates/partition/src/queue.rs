@@ -12,8 +12,8 @@
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, GroupError, GroupRequest, GroupResponse, Keys, LeaderContext, MonotonicTime, NodeId, ReadMode,
-    RequestId, Timestamp, Vote,
+    AttemptId, FeedRequest, GroupError, GroupRequest, GroupResponse, Keys, LeaderContext, MonotonicTime, NodeId,
+    ReadMode, RequestId, Timestamp, Vote,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -37,6 +37,11 @@ impl WaitPolicy {
             GroupRequest::Prepare(prepare) => (prepare.priority, false),
             GroupRequest::Read { mode: ReadMode::Locking(_), priority, .. } => (*priority, false),
             GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (*priority, true),
+            GroupRequest::Feed(request)
+                if let FeedRequest::AwaitIntents { attempt_and_priority: Some((_, priority)), .. } = **request =>
+            {
+                (priority, false)
+            }
             GroupRequest::Scan(_) => (FIRST_RANK, true),
             _ => (FIRST_RANK, false),
         };

@@ -24,6 +24,8 @@ pub enum LeaderOutput {
     /// Sends an idempotent request to the leader of `group_id`. The node retries it for a few seconds, and passes the
     /// result to [`GroupLeader::handle_call_result`] exactly once if this leadership still lasts.
     Call { call_id: u64, group_id: GroupId, request: GroupRequest },
+    /// Like [`Self::Call`], to the owner of the request's key.
+    CallOwner { call_id: u64, request: GroupRequest },
     /// Resolves an attempt that has held intents or outcome markers on `keys` for too long, unless its coordinator is
     /// still collecting votes. Repeated while they remain. The attempt started at least `min_age` ago.
     Recover { attempt: AttemptId, ledger_key: Key, keys: Keys, min_age: Duration },
@@ -60,6 +62,8 @@ pub struct LeaderContext<'a> {
     pub counters: &'a mut PartitionCounters,
     /// Whether the node's disk is full or backlogged, so that bulk writes must wait.
     pub is_storage_saturated: bool,
+    /// The active format version, which decides what the leader may log and send.
+    pub format_version: u32,
     /// How long the node's inputs wait for a turn.
     pub queueing_delay: std::time::Duration,
     /// Paces the background work of the node's process.

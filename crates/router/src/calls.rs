@@ -582,7 +582,8 @@ impl Calls {
             }
             GroupError::Contended => match request {
                 GroupRequest::Read { mode: ReadMode::Tentative | ReadMode::Locking(_), .. }
-                | GroupRequest::Prepare(_) => {
+                | GroupRequest::Prepare(_)
+                | GroupRequest::Feed(_) => {
                     self.complete_call(index, Err(error));
                 }
                 _ => self.retry_call(context, index, error, true),

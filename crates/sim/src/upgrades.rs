@@ -38,9 +38,10 @@ pub(crate) struct Upgrade {
 }
 
 impl Upgrade {
-    pub fn get_latest_version(&self, machine: MachineIndex) -> u32 {
+    /// `initial_version` is that of the release with which the run began.
+    pub fn get_latest_version(&self, machine: MachineIndex, initial_version: u32) -> u32 {
         let is_installed = self.is_installed.get(&machine).copied().unwrap_or(self.is_installed_by_default);
-        if is_installed { NEW_VERSION } else { OLD_VERSION }
+        if is_installed { NEW_VERSION } else { initial_version }
     }
 }
 
@@ -94,7 +95,9 @@ impl World {
 }
 
 pub(crate) fn run_upgrade_simulation(mut rng: Rng) -> SeedReport {
-    run_simulation(Profile::generate(&mut rng), rng, async |simulation| {
+    let mut profile = Profile::generate(&mut rng);
+    profile.storage.latest_format_version = OLD_VERSION;
+    run_simulation(profile, rng, async |simulation| {
         try_join(run_scenario(simulation.clone()), run_upgrade(&simulation)).await.map(drop)
     })
 }
@@ -127,6 +130,11 @@ async fn run_upgrade(simulation: &Simulation) -> Result<()> {
         }
     }
     simulation.run_phase("upgrade", 2 * PHASE_TIMEOUT, complete_upgrade(simulation)).await
+}
+
+/// Activates the latest format version, as `coppice init` does, unless the run upgrades. Returns whether it is active.
+pub(crate) async fn activate_latest_format(simulation: &Simulation) -> bool {
+    simulation.profile.storage.latest_format_version == NEW_VERSION && finalize_upgrade(simulation).await
 }
 
 async fn finalize_upgrade(simulation: &Simulation) -> bool {

@@ -44,6 +44,8 @@ const BRANCH_NAMES: &[&str] = &[
     "move canceled",
     "node removed",
     "old disk restored",
+    "order of hash keys verified",
+    "order of items verified",
     "rejoin waited for a lost node",
     "repair waited for a removal",
     "restore verified",

@@ -419,6 +419,7 @@ impl Cluster {
             rng: self.rng.as_mut().unwrap(),
             counters: &mut PartitionCounters::default(),
             is_storage_saturated: false,
+            format_version: 0,
             queueing_delay: Duration::ZERO,
             budget: &Default::default(),
             outputs: &mut self.controller_outputs,

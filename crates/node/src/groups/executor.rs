@@ -122,6 +122,7 @@ impl LeaderExecutor {
         let LeadershipId { group_id, term } = pending.id;
         let is_storage_saturated =
             context.host.lacks_space(group_id) || context.host.get_storage().get_health().is_backlogged;
+        let format_version = context.host.get_storage().get_format_versions().active;
         let mut store = context.host.get_leader_store(group_id).filter(|store| store.get_term() == term)?;
         let value = action(&mut LeaderContext {
             store: &mut store,
@@ -132,6 +133,7 @@ impl LeaderExecutor {
             rng: &mut self.rng,
             counters: &mut self.counters,
             is_storage_saturated,
+            format_version,
             queueing_delay: context.peers.queueing_delay.get_delay(),
             budget: &context.peers.budget.budget,
             outputs: &mut self.outputs,

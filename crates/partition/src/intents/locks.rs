@@ -7,11 +7,11 @@
 
 use crate::intents::{IntentRecord, IntentState};
 use coppicedb_model::{
-    CHEAP_EVALUATION_BYTES, Direction, Escrow, Item, Key, KeyRange, WriteAction, WriteKind, preload_memory,
+    CHEAP_EVALUATION_BYTES, Direction, Escrow, Item, Key, KeyRange, TableId, WriteAction, WriteKind, preload_memory,
 };
 use coppicedb_protocol::{AttemptId, MonotonicTime};
 use rustc_hash::FxHashMap;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// The table of locks shrinks to this spare capacity after a burst, because each scan visits all of it.
 const MIN_LOCK_CAPACITY: usize = 256;
@@ -66,12 +66,17 @@ pub(crate) struct ItemLocks {
     next_ordinal: u64,
     /// Intents below this ordinal may have been prepared in another group, at any earlier time.
     import_ordinal: u64,
+    /// The keys of `locks` in order, for the tables that [`Self::find_latest_change`] has searched.
+    sorted_keys: BTreeMap<TableId, BTreeSet<Key>>,
 }
 
 impl ItemLocks {
     /// Assigns the next ordinal to `record`, and locks its item unless it is a marker.
     pub(super) fn register_intent(&mut self, record: &IntentRecord, staged_item: Option<Item>, now: MonotonicTime) {
         if !record.is_marker() {
+            if let Some(keys) = self.sorted_keys.get_mut(&TableId::from_key(&record.key)) {
+                keys.insert(record.key.clone());
+            }
             let lock = self.locks.entry(record.key.clone()).or_default();
             lock.holders.push_back(Holder {
                 attempt: record.attempt,
@@ -97,6 +102,9 @@ impl ItemLocks {
         let holder = index.and_then(|index| lock.holders.remove(index)).expect("the intent has a holder");
         if lock.holders.is_empty() {
             self.locks.remove(key);
+            if let Some(keys) = self.sorted_keys.get_mut(&TableId::from_key(key)) {
+                keys.remove(key);
+            }
         } else if let Sharing::Shared(escrow) = &mut lock.sharing {
             escrow.release(holder.ordinal);
         }
@@ -233,11 +241,30 @@ impl ItemLocks {
         }
     }
 
+    /// Returns the key of the latest intent in the non-empty `range` that changes its item and can be older than
+    /// `ordinal`. It ignores the intents of `own_attempt`.
+    pub(crate) fn find_latest_change(
+        &mut self,
+        range: &KeyRange,
+        ordinal: u64,
+        own_attempt: Option<AttemptId>,
+    ) -> Option<Key> {
+        let (table_id, ordinal) = (TableId::from_key(&range.start), ordinal.max(self.import_ordinal));
+        let list_keys = || self.locks.keys().filter(|key| TableId::from_key(key) == table_id).cloned().collect();
+        let keys = self.sorted_keys.entry(table_id).or_insert_with(list_keys).range::<Key, _>(&range.start..&range.end);
+        let holders = keys.flat_map(|key| self.locks[key].holders.iter().map(move |holder| (holder, key)));
+        holders
+            .filter(|(holder, _)| !holder.is_check && holder.ordinal < ordinal && Some(holder.attempt) != own_attempt)
+            .max_by_key(|(holder, _)| holder.ordinal)
+            .map(|(_, key)| key.clone())
+    }
+
     pub(super) fn iterate_holder_attempts(&self, key: &Key) -> impl Iterator<Item = AttemptId> {
         self.locks.get(key).into_iter().flat_map(|lock| &lock.holders).map(|holder| holder.attempt)
     }
 
     pub(super) fn shrink_capacity(&mut self) {
+        self.sorted_keys.retain(|_, keys| !keys.is_empty());
         self.locks.shrink_to(2 * self.locks.len() + MIN_LOCK_CAPACITY);
     }
 }

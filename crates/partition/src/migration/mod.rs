@@ -115,7 +115,8 @@ impl Migrations {
         }
     }
 
-    fn issue_ordinal(&mut self) -> u64 {
+    /// Also issues the ids of all calls of the leader.
+    pub(crate) fn issue_ordinal(&mut self) -> u64 {
         self.next_ordinal += 1;
         self.next_ordinal
     }

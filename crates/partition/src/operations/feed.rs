@@ -6,6 +6,7 @@
 
 use super::archive::RETRY_LATER;
 use super::feed_waits::FeedWait;
+use super::hash_key_order::await_intents;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
 use crate::feed::build_queue_range;
 use crate::group::{ChangeCause, Group, build_scan};
@@ -104,6 +105,11 @@ impl<'a> FeedExecutor<'a> {
             FeedRequest::AwaitDelivery { feed_id, range } => {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
                 wait.await_delivery(context, self.group, *feed_id, range)?
+            }
+            FeedRequest::AwaitIntents { range, attempt_and_priority } => {
+                let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
+                let own_attempt = attempt_and_priority.map(|(attempt, _)| attempt);
+                await_intents(context, self.group, range, wait.arrival_ordinal, own_attempt)?
             }
             FeedRequest::Store { key, value } => {
                 self.check_stream_write(context, key)?;

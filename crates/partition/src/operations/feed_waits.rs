@@ -15,7 +15,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_millis(250);
 pub(super) struct FeedWait {
     pub(super) timeout_at: MonotonicTime,
     /// Intents from this ordinal on were prepared after the first try.
-    arrival_ordinal: u64,
+    pub(super) arrival_ordinal: u64,
     /// No key below this one has an earlier intent.
     checked_key: Key,
     /// The clock of the leader once no key had an earlier intent.

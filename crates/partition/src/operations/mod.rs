@@ -7,6 +7,7 @@ mod archive;
 mod evaluation;
 mod feed;
 mod feed_waits;
+mod hash_key_order;
 mod pause;
 mod prepare;
 mod read;
@@ -19,10 +20,12 @@ pub(crate) use scheduler::Scheduler;
 use crate::group::{Purpose, read_item};
 use crate::retention::RetainedRecords;
 use coppicedb_protocol::{
-    Barrier, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime, RequestId,
+    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime,
+    RequestId,
 };
 use evaluation::SavedResults;
 use feed_waits::FeedWait;
+use hash_key_order::HashKeyWait;
 use read::ScanProgress;
 
 pub(crate) struct Operation {
@@ -30,6 +33,7 @@ pub(crate) struct Operation {
     pub(crate) deadline: MonotonicTime,
     scan_progress: ScanProgress,
     feed_wait: Option<Box<FeedWait>>,
+    hash_key_wait: Option<Box<HashKeyWait>>,
     saved_results: SavedResults,
     has_prefetched_records: bool,
     has_asked_votes: bool,
@@ -49,6 +53,7 @@ impl Operation {
             deadline,
             scan_progress: ScanProgress::new(now, arrival_ordinal),
             feed_wait: None,
+            hash_key_wait: None,
             saved_results: SavedResults::new(),
             has_prefetched_records: false,
             has_asked_votes: false,
@@ -89,6 +94,8 @@ pub(crate) enum BlockReason {
     Pause,
     /// The request waits for a watermark of a feed, or for records to leave its queue.
     Feed,
+    /// The request waits for other owners of its hash keys. These calls to them, each with its id, are yet to be sent.
+    OtherOwners(Vec<(u64, FeedRequest)>),
     /// The request is refused, and was not executed.
     Refusal(GroupError),
 }

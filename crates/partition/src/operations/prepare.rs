@@ -5,6 +5,7 @@
 
 use super::evaluation::TurnBudget;
 use super::evaluation::{PeakItemSize, SavedResults};
+use super::hash_key_order::HashKeyWait;
 use super::read::create_read_lock;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::group::Group;
@@ -64,6 +65,7 @@ impl<'a> Preparer<'a> {
         request_id: RequestId,
         prepare: &mut Prepare,
         saved_results: &mut SavedResults,
+        hash_key_wait: &mut Option<Box<HashKeyWait>>,
     ) -> TryResult {
         self.group.check_ownership(context, prepare.iterate_keys(), Purpose::Access)?;
         if prepare.attempt.time <= self.group.state.get_attempt_floor()
@@ -104,6 +106,8 @@ impl<'a> Preparer<'a> {
             return Ok(CONFLICT);
         }
         let block_on = |keys| if rule.queues_prepares { Err(BlockReason::Items(keys)) } else { Ok(CONFLICT) };
+        let attempt_and_priority = Some((prepare.attempt, prepare.priority));
+        HashKeyWait::await_earlier_writes(hash_key_wait, context, self.group, &prepare.writes, attempt_and_priority)?;
         let blocking_keys = self.find_blocking_keys(context, request_id, prepare);
         if !blocking_keys.is_empty() {
             return block_on(blocking_keys);

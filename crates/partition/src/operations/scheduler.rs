@@ -3,6 +3,7 @@
 use super::archive::Archiver;
 use super::evaluation::TurnBudget;
 use super::feed::FeedExecutor;
+use super::hash_key_order::HashKeyWait;
 use super::pause::WritePause;
 use super::prepare::Preparer;
 use super::read::{Reader, prefetch_items};
@@ -15,13 +16,16 @@ use crate::queue::Queues;
 use crate::retried_writes::RetriedWrites;
 use coppicedb_model::{Item, Key, KeyRange};
 use coppicedb_protocol::{
-    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, LeaderContext, LeaderOutput, Limit, MonotonicTime,
-    Overload, RequestId,
+    Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupResult, LeaderContext, LeaderOutput, Limit,
+    MonotonicTime, Overload, RequestId,
 };
+use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// A request yields if an item still has a younger holder this long after the wound, which may have been lost.
 const WOUND_TIMEOUT: Duration = Duration::from_millis(100);
+/// A request that needs another owner of its hash key is refused while the group has this many calls to such owners.
+const MAX_OWNER_CALL_COUNT: usize = 1_024;
 
 /// Holds the requests that address keys from their arrival until their reply, and dispatches each try.
 pub(crate) struct Scheduler {
@@ -33,6 +37,8 @@ pub(crate) struct Scheduler {
     retried_writes: RetriedWrites,
     /// A watermark or a queue can have advanced since the waiters for feeds were tried.
     has_feed_progress: bool,
+    /// The waiter that has sent each call of [`BlockReason::OtherOwners`]. A request id can be stale.
+    owner_calls: FxHashMap<u64, RequestId>,
 }
 
 impl Scheduler {
@@ -44,6 +50,7 @@ impl Scheduler {
             pause: WritePause::default(),
             retried_writes: RetriedWrites::new(config.retry_record_lifetime),
             has_feed_progress: false,
+            owner_calls: FxHashMap::default(),
         }
     }
 
@@ -186,14 +193,16 @@ impl Scheduler {
                 Reader::new(group, &mut self.queues).try_scan(context, request, &mut operation.scan_progress)
             }
             GroupRequest::Write { write, call } => {
-                self.create_writer(group).try_write(context, write, *call).inspect(|(response, _)| {
-                    // A failed condition and a repeat change no item, and still log their result.
-                    group.migrations.record_retry_record(&write.key, response.count_item_bytes());
-                })
+                self.create_writer(group).try_write(context, write, *call, &mut operation.hash_key_wait).inspect(
+                    |(response, _)| {
+                        // A failed condition and a repeat change no item, and still log their result.
+                        group.migrations.record_retry_record(&write.key, response.count_item_bytes());
+                    },
+                )
             }
             GroupRequest::Prepare(prepare) => {
-                let result =
-                    self.create_preparer(group).try_prepare(context, request_id, prepare, &mut operation.saved_results);
+                let (results, wait) = (&mut operation.saved_results, &mut operation.hash_key_wait);
+                let result = self.create_preparer(group).try_prepare(context, request_id, prepare, results, wait);
                 match (&result, &operation.last_keys) {
                     (Ok(_), Some(keys)) => drop(group.intents.mark_fully_prepared(prepare.attempt, keys)),
                     (Err(BlockReason::Items(keys)), _) => {
@@ -276,6 +285,9 @@ impl Scheduler {
             context.counters.deferred_write_count += 1;
             return self.queues.deferred_writes.push_back(request_id);
         }
+        if let BlockReason::OtherOwners(calls) = block_reason {
+            return self.call_other_owners(context, group, request_id, calls);
+        }
         if matches!(block_reason, BlockReason::Pause) {
             return self.pause.request_ids.push(request_id);
         }
@@ -326,6 +338,48 @@ impl Scheduler {
         // No younger request becomes a holder of an item in whose queue this one is, so one check is enough.
         if has_joined && self.wound_younger_holders(context, group, request_id) {
             self.queues.advance_timeout(request_id, context.now + WOUND_TIMEOUT);
+        }
+    }
+
+    fn get_hash_key_wait(&mut self, request_id: RequestId) -> Option<&mut HashKeyWait> {
+        self.queues.get_operation_mut(request_id)?.hash_key_wait.as_deref_mut()
+    }
+
+    fn call_other_owners(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &Group,
+        request_id: RequestId,
+        calls: Vec<(u64, FeedRequest)>,
+    ) {
+        let call_count = self.owner_calls.len();
+        if call_count >= MAX_OWNER_CALL_COUNT && !calls.is_empty() {
+            let overload =
+                Overload::new(Limit::ItemQueue, Some(group.id), call_count as u64, MAX_OWNER_CALL_COUNT as u64);
+            return self.queues.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
+        }
+        self.queues.leave_queues(request_id);
+        self.owner_calls.extend(calls.iter().map(|&(call_id, _)| (call_id, request_id)));
+        self.get_hash_key_wait(request_id).expect("only that wait calls other owners").start_calls(context, calls);
+    }
+
+    /// Returns whether `call_id` is a call for [`Self::handle_owner_result`].
+    pub(crate) fn has_owner_call(&self, call_id: u64) -> bool {
+        self.owner_calls.contains_key(&call_id)
+    }
+
+    pub(crate) fn handle_owner_result(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &mut Group,
+        call_id: u64,
+        result: GroupResult,
+    ) {
+        let Some(request_id) = self.owner_calls.remove(&call_id) else { return };
+        match self.get_hash_key_wait(request_id).and_then(|wait| wait.handle_call_result(context, call_id, result)) {
+            Some(Ok(())) => self.retry_waiter(context, group, request_id),
+            Some(Err(error)) => self.queues.refuse_waiter(context, request_id, error),
+            None => {}
         }
     }
 

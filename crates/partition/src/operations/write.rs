@@ -2,6 +2,7 @@
 
 use super::evaluation::PeakItemSize;
 use super::evaluation::TurnBudget;
+use super::hash_key_order::HashKeyWait;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::group::{AppliedChange, ChangeCause, Group};
 use crate::queue::Queues;
@@ -57,6 +58,7 @@ impl<'a> Writer<'a> {
         context: &mut LeaderContext<'_>,
         write: &ItemWrite,
         call: CallIdentity,
+        hash_key_wait: &mut Option<Box<HashKeyWait>>,
     ) -> TryResult {
         let ItemWrite { key, returned_items, .. } = write;
         self.group.check_ownership(context, [key], Purpose::Access)?;
@@ -76,6 +78,7 @@ impl<'a> Writer<'a> {
             return Ok((response, get_durable_barrier(context)));
         }
         self.group.check_feed_backlog(context.map, key).map_err(BlockReason::Refusal)?;
+        HashKeyWait::await_earlier_writes(hash_key_wait, context, self.group, std::slice::from_ref(write), None)?;
         let is_locked = self.group.intents.locks.is_locked(key);
         let returns_item = returned_items.old || returned_items.new;
         if self.queues.is_read_locked(key)

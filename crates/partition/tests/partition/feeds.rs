@@ -45,7 +45,10 @@ pub fn create_streamed_cluster(end: Option<FeedBarrier>, is_sharded_by_hash_key:
     let mut cluster = Cluster::new();
     let schema = StreamSchema {
         table_name: "items".into(),
-        key_schema: cluster.map.tables[&TABLE].key_schema.clone(),
+        key_schema: KeySchema {
+            sort_key: Some(KeyAttribute { name: "position".into(), key_type: KeyType::Binary }),
+            ..cluster.map.tables[&TABLE].key_schema.clone()
+        },
         created_unix_ms: 1,
         generation_unix_ms: 1,
         parent_unix_ms: None,

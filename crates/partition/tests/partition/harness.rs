@@ -26,6 +26,7 @@ impl RouteSource for Routes {
 pub struct Cluster {
     pub map: ClusterMap,
     pub now: MonotonicTime,
+    pub format_version: u32,
     pub queueing_delay: Duration,
     pub budget: coppicedb_budget::Budget,
     pub counters: PartitionCounters,
@@ -40,6 +41,8 @@ pub struct Cluster {
     pub awaited_commits: Vec<AttemptId>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
+    /// Calls to the owner of a key, which the test delivers: source, call id and request.
+    pub owner_calls: Vec<(GroupId, u64, GroupRequest)>,
     config: PartitionConfig,
     groups: BTreeMap<GroupId, (MemoryGroupStore, Option<PartitionLeader>)>,
     replies: BTreeMap<RequestId, GroupResult>,
@@ -114,6 +117,7 @@ impl Cluster {
             now: MonotonicTime(0),
             budget: Default::default(),
             counters: PartitionCounters::default(),
+            format_version: u32::MAX,
             queueing_delay: Duration::ZERO,
             largest_entry_bytes: 0,
             loaded_intent_counts: Vec::new(),
@@ -123,6 +127,7 @@ impl Cluster {
             vote_queries: Vec::new(),
             awaited_commits: Vec::new(),
             calls: VecDeque::new(),
+            owner_calls: Vec::new(),
             config,
             replies: BTreeMap::new(),
             routes: Routes(RangeMap::default()),
@@ -152,6 +157,7 @@ impl Cluster {
             rng: &mut self.rng,
             counters: &mut self.counters,
             is_storage_saturated,
+            format_version: self.format_version,
             queueing_delay: self.queueing_delay,
             budget: &self.budget,
             outputs: &mut outputs,
@@ -178,6 +184,7 @@ impl Cluster {
                 LeaderOutput::Call { call_id, group_id: target, request } => {
                     self.calls.push_back((group_id, call_id, target, request))
                 }
+                LeaderOutput::CallOwner { call_id, request } => self.owner_calls.push((group_id, call_id, request)),
                 LeaderOutput::Recover { attempt, .. } => self.recoveries.push(attempt),
                 LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
                 LeaderOutput::AwaitCommit(attempt) => self.awaited_commits.push(attempt),

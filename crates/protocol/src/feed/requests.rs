@@ -1,6 +1,6 @@
 //! The requests that carry changes from a group's queues to a feed, and that compute the feed's watermarks.
 
-use crate::{FeedValue, FeedWrites, Timestamp};
+use crate::{AttemptId, FeedValue, FeedWrites, Timestamp};
 use coppicedb_model::{Key, KeyRange, TableId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -93,6 +93,9 @@ pub enum FeedRequest {
     Store { key: Key, value: FeedValue },
     /// Deletes the first keys of `range`, which belongs to a stream and ends below `delivered`. Answered by `Trimmed`.
     Trim { range: KeyRange },
+    /// Waits until the changes of `range` that were prepared before this request have ended. A prepare sends it with its
+    /// attempt, whose intents do not count, and waits with its priority. Since format version 10. Answered by `SettledRanges`.
+    AwaitIntents { range: KeyRange, attempt_and_priority: Option<(AttemptId, AttemptId)> },
 }
 
 impl FeedRequest {
@@ -101,6 +104,7 @@ impl FeedRequest {
         match self {
             Self::Backfill { range, .. }
             | Self::AwaitDelivery { range, .. }
+            | Self::AwaitIntents { range, .. }
             | Self::FindHighestVersion { range }
             | Self::Trim { range } => Some(&range.start),
             Self::Store { key, .. } => Some(key),
@@ -138,5 +142,10 @@ pub enum FeedResponse {
     /// The keys below `next_key` are deleted.
     Trimmed {
         next_key: Key,
+    },
+    /// The group owns `ranges`, the first of which starts the requested range. Their earlier changes have at most `sequence`.
+    SettledRanges {
+        ranges: Vec<KeyRange>,
+        sequence: Timestamp,
     },
 }

@@ -7,6 +7,7 @@ mod host;
 mod objects;
 mod reader;
 mod wallets;
+mod write_order;
 
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
@@ -19,7 +20,7 @@ use coppicedb_protocol::{
     Timestamp, Watermarks,
 };
 use fastrand::Rng;
-use futures::future::{RemoteHandle, try_join_all, try_join3};
+use futures::future::{RemoteHandle, try_join_all, try_join4};
 
 use self::consistent_reads::PairedItems;
 use self::consumer::Consumer;
@@ -27,6 +28,7 @@ use self::contents::{Items, check_index, check_stream, collect_image_chains, col
 use self::host::SimulatedFeedHost;
 use self::reader::{FeedReader, decode_entry};
 use self::wallets::Wallets;
+use self::write_order::OrderedWrites;
 use crate::operator::POLL_INTERVAL;
 use crate::profile::{choose_duration, choose_magnitude};
 use crate::simulation::Simulation;
@@ -112,7 +114,8 @@ impl FeedCheck {
         }
         let slots = try_join_all((0..SLOT_COUNT).map(|slot_index| self.run_slot(slot_index)));
         let paired_items = PairedItems::run_traffic(&self.simulation, &self.host);
-        Ok(try_join3(slots, paired_items, Wallets::run_traffic(&self.simulation, &self.host)).await?.0)
+        let wallets = Wallets::run_traffic(&self.simulation, &self.host);
+        Ok(try_join4(slots, paired_items, wallets, OrderedWrites::run_traffic(&self.simulation, &self.host)).await?.0)
     }
 
     async fn set_stream_archive(&self) -> Result<()> {

@@ -211,7 +211,8 @@ impl World {
         let mut storages = Vec::new();
         for shard_index in 0..machine.shard_count.max(machine.disk.count_stored_shards() as u8) {
             let disk = self.machines[index].disk.get_disk(shard_index.into());
-            let latest_format_version = self.upgrade.get_latest_version(index);
+            let latest_format_version =
+                self.upgrade.get_latest_version(index, self.profile.storage.latest_format_version);
             let config = StorageConfig { latest_format_version, ..self.profile.storage.clone() };
             let mut result = disk.open_disk().and_then(|disk| Storage::open(disk, config.clone()));
             if self.machines[index].may_be_damaged && matches!(result, Err(OpenError::Damaged(_))) {
