@@ -87,6 +87,7 @@ mod tests {
                 caught_up_voters: Vec::new(),
                 last_index,
                 commit_index,
+                has_pending_configuration: false,
                 awaited_nodes: Vec::new(),
             };
             let now = MonotonicTime::default() + Duration::from_secs(second);

@@ -113,17 +113,12 @@ impl Body {
         Self::Query(Box::new(Query { nonce, ..Query::default() }))
     }
 
-    /// Returns whether the receiver would take its own committed entries for a part of the sender's history. Votes and
-    /// responses assume nothing of the kind.
+    /// Returns whether the message relies on the receiver's committed entries being a part of the sender's history.
+    /// Entries and snapshots do not, unless their acknowledgments count.
     pub fn assumes_matching_history(&self) -> bool {
         match self {
-            Self::Raft { body, .. } => {
-                matches!(body, RaftBody::Append { .. } | RaftBody::Heartbeat { .. } | RaftBody::TimeoutNow)
-            }
-            body => matches!(
-                body,
-                Self::Confirm { .. } | Self::SnapshotOffer(_) | Self::RepairRequest(_) | Self::RepairChunk(_)
-            ),
+            Self::Raft { body, .. } => matches!(body, RaftBody::TimeoutNow),
+            body => matches!(body, Self::Confirm { .. } | Self::RepairRequest(_) | Self::RepairChunk(_)),
         }
     }
 

@@ -4,11 +4,15 @@
 //! Invariant: a node gets its first map only from its own process, or from a member that has recently reached the
 //! controller's quorum and serves clients. A dead cluster can have that quorum and a join address, so the member's
 //! cluster must also have [`Evidence::Strong`], or [`Evidence::Weak`] and a leader in every group.
+//!
+//! The exception is a node whose id the member already knows. That directory has entered this cluster before and has lost
+//! its map, or was reserved for it. The controller's rejoin can wait for it, so its admission needs no quorum.
 
 use super::Agent;
+use super::known_nodes::PeerKind;
 use crate::messages::PeerMessage;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{MapPosition, MonotonicTime, PeerAddress, is_same_process};
+use coppicedb_protocol::{MapPosition, MonotonicTime, NodeId, PeerAddress, is_same_process};
 use std::{collections::BTreeMap, time::Duration};
 
 /// How long the answer of a join address counts.
@@ -101,16 +105,24 @@ impl Agent {
     }
 
     /// Sends the waiting node at `address` its first map, or the reason why not.
-    pub(super) fn answer_join(&mut self, now: MonotonicTime, address: PeerAddress, has_weak_evidence: bool) {
+    pub(super) fn answer_join(
+        &mut self,
+        now: MonotonicTime,
+        (node_id, kind): (NodeId, PeerKind),
+        address: PeerAddress,
+        has_weak_evidence: bool,
+    ) {
+        let has_known_shard = || self.iterate_known_peers().any(|shard| shard.process_id == node_id);
+        let is_known = kind == PeerKind::Known || has_known_shard();
         let has_data_groups = self.get_map().tables.contains_key(&TableId::LEDGER);
         let reason = if is_same_process(&address, &self.config.node.peer_address) {
             None
-        } else if !self.is_controller_reachable(now) {
+        } else if !is_known && !self.is_controller_reachable(now) {
             Some("that node reaches no quorum of the controller")
         } else if self.find_preferred_cluster(now).is_some() {
             Some("another cluster serves instead of it")
         } else {
-            (has_weak_evidence && has_data_groups && !self.is_cluster_available(now))
+            (!is_known && has_weak_evidence && has_data_groups && !self.is_cluster_available(now))
                 .then_some("a group of it has no leader, and most --join addresses have not answered as its members")
         };
         match reason {

@@ -280,6 +280,12 @@ impl Agent {
         address: PeerAddress,
         call_id: u64,
     ) {
+        let copy = &mut self.copy;
+        let is_known =
+            |node_id: &NodeId| copy.removed_nodes.contains(node_id) || copy.published.is_node_removed(*node_id);
+        if node_ids.iter().all(is_known) && !copy.has_unwritten_changes && copy.write.is_none() {
+            return self.send_message(address, PeerMessage::Answer { call_id, answer: Answer::Removed });
+        }
         self.copy.removed_nodes.extend(node_ids);
         self.copy.unwritten_answers.push((address, call_id));
         self.copy.has_unwritten_changes = true;
@@ -297,6 +303,22 @@ impl Agent {
         }
     }
 
+    /// Repeats the pending removals to the peers of the node's replicas while no controller can publish them. A peer can
+    /// have been down at the command, or be removed itself, and its rejoin can be what the controller's quorum lacks.
+    pub(super) fn spread_removals(&mut self, now: MonotonicTime, node: &dyn LocalNode) {
+        let own_id = self.config.node.id;
+        if self.copy.removed_nodes.is_empty()
+            || self.is_controller_reachable(now)
+            || self.get_map().is_node_removed(own_id)
+        {
+            return;
+        }
+        let map = self.get_map().clone();
+        for peer in node.list_replica_peers().iter().filter(|&&id| id != own_id).filter_map(|id| map.nodes.get(id)) {
+            self.forward_removals(peer.peer_address.clone());
+        }
+    }
+
     pub(super) fn observe_address(&mut self, now: MonotonicTime, node_id: NodeId, address: &PeerAddress) {
         if self.get_map().nodes.get(&node_id).is_some_and(|node| node.peer_address != *address)
             && let Some(node) = self.copy.versioned.get_map().nodes.get(&node_id)
@@ -311,6 +333,14 @@ impl Agent {
         let mut map = copy.versioned.get_map().clone();
         if copy.is_unconfirmed() {
             Arc::make_mut(&mut map).is_unconfirmed = true;
+        }
+        // The node that took the command can have had a map without some shards of the removed process. A shard that
+        // still reports can have outlived the directory of its shard 0, so only the controller's verdict counts.
+        for shard in map.nodes.values().filter(|node| node.state == NodeState::Down && !map.is_unconfirmed) {
+            let process_id = shard.process_id;
+            if copy.removed_nodes.contains(&process_id) || map.is_node_removed(process_id) {
+                copy.has_unwritten_changes |= copy.removed_nodes.insert(shard.id);
+            }
         }
         copy.removed_nodes.retain(|&id| !map.is_node_removed(id));
         copy.moved_nodes

@@ -166,6 +166,7 @@ impl Agent {
         if now >= self.gossip.next_ping_at {
             self.send_discovery_pings(now);
             self.send_probes();
+            self.spread_removals(now, node);
             self.notify_own_shards();
             self.probe_join_addresses(now);
         }
@@ -264,7 +265,9 @@ impl Agent {
                 self.record_conflict(now, cluster_id, conflict, true)
             }
             PeerMessage::OtherCluster { .. } | PeerMessage::Conflict { .. } => {}
-            PeerMessage::Join { has_weak_evidence } => self.answer_join(now, address.clone(), has_weak_evidence),
+            PeerMessage::Join { has_weak_evidence } => {
+                self.answer_join(now, (sender_id, kind), address.clone(), has_weak_evidence)
+            }
             PeerMessage::JoinRefusal(reason) => {
                 self.gossip.finish_pull(now);
                 return self.admission.log_refusal(now, &address, &reason);

@@ -416,7 +416,9 @@ impl Agent {
                 if !self.get_map().nodes.contains_key(&node_id)
                     && (is_awaited(&descriptions, node_id) || self.copy.removed_nodes.contains(&node_id)) =>
             {
-                self.start_removal(node_id, vec![node_id], &descriptions)
+                let shard_ids = iterate_shards(self.get_map(), node_id).map(|shard| shard.id);
+                let silent_ids = shard_ids.filter(|shard_id| !descriptions.contains_key(shard_id));
+                self.start_removal(node_id, silent_ids.chain([node_id]).collect(), &descriptions)
             }
             Operation::Probe { node_id, deadline, descriptions } => {
                 let mut shards = self.find_shards(node_id)?;

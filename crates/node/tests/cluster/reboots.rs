@@ -2,7 +2,7 @@
 
 use crate::harness::*;
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
-use coppicedb_node::Node;
+use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -196,4 +196,98 @@ fn test_isolated_node_without_join_addresses_serves_no_old_value_from_an_empty_d
     cluster.heal_network();
     cluster.wait_for_replication();
     table.assert_values(&mut cluster, 0, 0..1, 1);
+}
+
+#[test]
+fn test_node_that_has_not_stored_its_first_map_enters_again_without_a_quorum() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    let lost_id = cluster.get_node(2).get_node_id();
+    cluster.crash_node(2);
+    cluster.disks[2].restore_image(&Default::default());
+    cluster.isolate_node(2);
+    cluster.start_node(2);
+    cluster.advance_time(5 * SECOND);
+    cluster.slow_disk = Some((2, 1_000 * SECOND));
+    cluster.heal_network();
+    cluster.advance_time(10 * SECOND);
+    let node_id = cluster.get_node(2).get_node_id();
+    assert!(cluster.get_node(0).get_map().groups[&GroupId::CONTROLLER].target_members.contains(&node_id));
+
+    cluster.slow_disk = None;
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..3).for_each(|index| reboot_node(&mut cluster, index));
+    assert_eq!(cluster.get_node(2).get_map().cluster_id, 0);
+    cluster.advance_time(5 * SECOND);
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id: lost_id }).unwrap();
+    cluster.wait_for_replication();
+    table.assert_values(&mut cluster, 2, 0..8, 1);
+}
+
+#[test]
+fn test_cluster_starts_after_a_power_loss_before_its_other_node_has_a_map() {
+    let mut cluster = Cluster::start_waiting_nodes(2, 1, |_, _| {});
+    cluster.advance_time(2 * SECOND);
+    cluster.slow_disk = Some((1, 1_000 * SECOND));
+    cluster.submit_admin_request(0, AdminRequest::Init);
+    cluster.advance_time(3 * SECOND);
+    cluster.slow_disk = None;
+    (0..2).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| reboot_node(&mut cluster, index));
+    assert_eq!(cluster.get_node(1).get_map().cluster_id, 0);
+    cluster.wait_for_replication();
+}
+
+#[test]
+fn test_removed_node_that_has_rebooted_learns_of_the_other_removal_and_restores_the_quorum() {
+    let (mut cluster, table) = create_cluster_with_down_node();
+    let node_ids = cluster.get_node(0).get_map().nodes.keys().copied().collect::<Vec<_>>();
+    let own_id = cluster.get_node(0).get_node_id();
+    cluster.crash_node(1);
+    cluster.advance_time(10 * SECOND);
+    for node_id in node_ids.into_iter().filter(|&node_id| node_id != own_id) {
+        cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    }
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(10 * SECOND);
+    table.assert_values(&mut cluster, 0, 0..1, 1);
+}
+
+#[test]
+fn test_node_that_was_down_at_a_removal_learns_of_it_without_a_controller() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 2, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 1);
+    let node_id = cluster.get_node(2).get_node_id();
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(10 * SECOND);
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(10 * SECOND);
+    table.assert_values(&mut cluster, 0, 0..1, 1);
+}
+
+#[test]
+fn test_removal_of_a_process_covers_the_shard_that_no_stored_map_has() {
+    let mut cluster = Cluster::bootstrap_cluster(2, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    enlarge_map(&mut cluster, &table);
+    cluster.add_node();
+    cluster.wait_for_replication();
+    cluster.advance_time(10 * SECOND);
+    let node_id = cluster.get_node(2).get_node_id();
+    store_map(&mut cluster);
+    let peer_address = format_shard_address(&cluster.configs[2].peer_address, 1);
+    let config = NodeConfig { peer_address, process_id: Some(node_id), shard_index: 1, ..cluster.configs[2].clone() };
+    cluster.add_node_with_config(config);
+    let shard_id = cluster.get_node(3).get_node_id();
+    cluster.poll_until(|cluster| cluster.get_node(0).get_map().nodes.contains_key(&shard_id));
+    (0..4).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| reboot_node(&mut cluster, index));
+    cluster.advance_time(5 * SECOND);
+    assert!(cluster.iterate_nodes().all(|(_, node)| !node.get_map().nodes.contains_key(&shard_id)));
+
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    cluster.poll_until(|cluster| cluster.get_node(0).get_map().is_node_removed(shard_id));
 }

@@ -71,6 +71,8 @@ pub(crate) struct Context {
     pub incarnation: Incarnation,
     pub peer_incarnations: FxHashMap<NodeId, Incarnation>,
     pub generations: Generations,
+    /// The record that has raised this directory's generation last.
+    pub generation_sequence: LogSequence,
     /// This process has started a rejoin, so claims about an earlier incarnation's log are already accounted for.
     pub has_begun_rejoin: bool,
     pub cluster: ClusterView,
@@ -118,6 +120,7 @@ impl Context {
             now,
             peer_incarnations: FxHashMap::default(),
             generations: Generations::default(),
+            generation_sequence: NO_RECORD,
             has_begun_rejoin: false,
             cluster: ClusterView::default(),
             can_lead_alone: true,
@@ -184,6 +187,7 @@ impl Context {
             member_generations,
             body,
         };
+        let required = required.max(self.generation_sequence);
         self.outbox.push_message(node_id, message, required, self.storage.get_synced_sequence());
     }
 

@@ -3,20 +3,20 @@
 //! Invariant: neither is used on a disk that is known to lack records, because damage has truncated its log or because a
 //! peer knows of a later state.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use coppicedb_protocol::{GroupId, decode_stored, encode};
 
 use super::ReplicaHost;
 use crate::identity::ReplicaId;
-use crate::replica::ResumeToken;
+use crate::replica::{Replica, ResumeToken};
 
 /// The node record with the resume token of each replica that has one.
 const TOKENS_RECORD_KEY: &str = "resume-tokens";
 /// The node record that exists from a peer's proof that the disk is old until the end of the rejoin.
 const OUTDATED_RECORD_KEY: &str = "outdated-disk";
-/// The node record with the replicas that this node no longer leads.
+/// The node record with the replicas whose acknowledgments this node does not count.
 const FENCES_RECORD_KEY: &str = "fenced-replicas";
 
 /// Why an operator cannot declare a disk current.
@@ -117,14 +117,36 @@ impl ReplicaHost {
     }
 
     /// If the operator was wrong, the logs of `ids` have committed entries that the group is about to replace. A leader
-    /// on this node therefore sends them nothing and removes them. They can still win an election with their whole logs.
+    /// on this node therefore counts none of their acknowledgments until [`Self::check_fences`] has shown otherwise. They
+    /// can still win an election with their whole logs.
     pub(super) fn fence_replicas(&mut self, group_id: GroupId, ids: Vec<ReplicaId>) {
         let fenced_replicas = &mut self.context.fenced_replicas;
         let previous_count = fenced_replicas.len();
         fenced_replicas.extend(ids.into_iter().map(|id| (group_id, id)));
         if fenced_replicas.len() > previous_count {
-            let record = encode(fenced_replicas);
-            self.set_node_record(FENCES_RECORD_KEY, Some(record));
+            self.replicas.touch_replica(group_id).map(Replica::restart_fence_check);
+            self.store_fences();
         }
+    }
+
+    /// Asks the fenced members for their logs, and lifts the fences that are needless.
+    pub(super) fn check_fences(&mut self) {
+        let group_ids: BTreeSet<_> = self.context.fenced_replicas.iter().map(|&(group_id, _)| group_id).collect();
+        let previous_count = self.context.fenced_replicas.len();
+        for group_id in group_ids {
+            let Some(replica) = self.replicas.touch_replica(group_id) else { continue };
+            for id in replica.check_fences(&mut self.context) {
+                tracing::info!(%group_id, member = %id.get_node_id(), "fence lifted");
+                self.context.fenced_replicas.remove(&(group_id, id));
+            }
+        }
+        if self.context.fenced_replicas.len() < previous_count {
+            self.store_fences();
+        }
+    }
+
+    fn store_fences(&mut self) {
+        let record = encode(&self.context.fenced_replicas);
+        self.set_node_record(FENCES_RECORD_KEY, Some(record));
     }
 }

@@ -4,9 +4,10 @@
 //! A member stores it before it reports, and a later member receives it with each configuration.
 //!
 //! Invariant: a node ignores every message and term confirmation of a generation below the highest that it knows of the
-//! sender.
+//! sender. No message leaves before its generation is durable, since the next boot could otherwise choose a lower one.
 
 use coppicedb_protocol::NodeId;
+use coppicedb_storage::LogSequence;
 
 use super::ReplicaHost;
 use crate::context::{Address, Generations, NO_RECORD};
@@ -22,15 +23,15 @@ impl ReplicaHost {
         }
     }
 
-    fn store_generations(&mut self) {
+    fn store_generations(&mut self) -> LogSequence {
         let context = &self.context;
         let record = context.generations.encode_record(context.node_id, &context.cluster.removed_nodes);
-        self.set_node_record(RECORD_KEY, Some(record));
+        self.set_node_record(RECORD_KEY, Some(record))
     }
 
     pub(super) fn advance_generation(&mut self) {
         self.context.generations.count_rejoin(self.context.incarnation);
-        self.store_generations();
+        self.context.generation_sequence = self.store_generations();
     }
 
     /// Notes that the peer `node_id` has reached `generation`. Returns false if that one is superseded.

@@ -433,6 +433,7 @@ impl ReplicaHost {
 
     fn handle_tick(&mut self) {
         self.handle_damage();
+        self.check_fences();
         let context = &mut self.context;
         context.handle_tick();
         let mut log_bytes = 0;

@@ -39,7 +39,7 @@ fn is_outside_placement(placement: &[NodeId], id: ReplicaId) -> bool {
 impl Leadership {
     pub(super) fn reconcile_members(&mut self, core: &mut Core, context: &mut Context) {
         self.update_snapshots(core, context);
-        if self.begin_transfer(core, context) || !self.can_propose(core) {
+        if self.begin_transfer(core, context) || !self.can_propose(core) || self.has_unchecked_fence(context) {
             return;
         }
         if let Some(configuration) = self.plan_configuration(core, context) {
@@ -65,7 +65,7 @@ impl Leadership {
 
         let is_lost = |id| {
             context.cluster.is_removed(id)
-                || context.is_fenced(core.group_id, id)
+                || self.is_lost_by_fence(context, id)
                 || self.find_member(id).is_some_and(|member| member.is_missing)
         };
         let useless_members = self

@@ -8,6 +8,7 @@ mod bulk_pacing;
 mod catch_up;
 mod delegation;
 mod fanout;
+mod fences;
 mod membership;
 mod overlay;
 mod pacing;
@@ -26,6 +27,8 @@ pub use self::barrier::{BarrierToken, TermConfirmation};
 use self::bulk_pacing::{BulkPacer, MemberProgress};
 use self::catch_up::CatchUpBudget;
 pub use self::delegation::{CommitCondition, ConditionState};
+use self::fences::FenceState;
+pub(crate) use self::fences::is_acknowledgment_valid;
 pub use self::overlay::LeaderStore;
 use self::spilled_entries::ChunkReads;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
@@ -44,6 +47,8 @@ struct Member {
     is_live: bool,
     /// Its node has no such replica.
     is_missing: bool,
+    /// Present while this node has fenced it, as of the last tick or reconciliation.
+    fence: Option<FenceState>,
     /// Its last heartbeat response showed a store without lost keys.
     is_intact: bool,
     /// Its last heartbeat response showed a full disk.
@@ -67,9 +72,11 @@ struct Member {
 
 impl Member {
     /// Returns the index after which the leader can send entries to this member. One with a full disk gets no spilled
-    /// entries, since only a snapshot lets it delete its obsolete store.
+    /// entries, since only a snapshot lets it delete its obsolete store. Nor does a fenced one, which may never
+    /// accept them.
     fn get_sendable_base_index(&self, core: &Core) -> LogIndex {
-        let has_obsolete_store = self.is_live && self.is_full && !self.has_new_store && core.is_intact();
+        let has_obsolete_store =
+            self.is_live && (self.is_full || self.fence.is_some()) && !self.has_new_store && core.is_intact();
         if has_obsolete_store { core.get_log().get_base_index() } else { core.get_retained_base_index() }
     }
 
@@ -163,6 +170,7 @@ impl Leadership {
                     silent_ticks: 0,
                     is_live: false,
                     is_missing: false,
+                    fence: None,
                     is_intact: false,
                     is_full: false,
                     has_new_store: !configuration.is_voter(id),
@@ -309,6 +317,7 @@ impl Leadership {
         self.commit_history.pop_front();
         self.commit_history.push_back(core.raft.raft_log.committed);
         self.log_retention_ticks = self.log_retention_ticks.saturating_sub(1);
+        self.update_fences(core, context);
         let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core) };
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);
@@ -390,6 +399,7 @@ impl Leadership {
             }
         }
         if std::mem::take(&mut self.needs_reconciliation) {
+            self.update_fences(core, context);
             self.reconcile_members(core, context);
         }
         self.advance_transfer(core, context);

@@ -10,6 +10,7 @@ use raft::eraftpb::MessageType;
 use super::Replica;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::{CommittedState, ReplicaId};
+use crate::leadership::is_acknowledgment_valid;
 use crate::message::{Body, RaftBody};
 
 /// A conclusion from a message on which the host must act.
@@ -34,6 +35,9 @@ impl Replica {
         match body {
             Body::Raft { term, body } => return self.handle_raft_message(context, from, is_current, term, body),
             Body::Abandoned(state) if self.is_abandoned(&state) => return Some(Verdict::Removed(*state)),
+            Body::QueryResponse { nonce, report, .. } if self.is_fence_nonce(nonce) => {
+                report.into_iter().for_each(|report| self.handle_fence_report(*report));
+            }
             Body::QueryResponse { nonce, report, truncation_floor, is_token_spent, .. }
                 if self.leadership.is_none() =>
             {
@@ -89,7 +93,10 @@ impl Replica {
                 }
                 context.admit_bytes(size_bytes) || (self.is_needed && context.admit_bytes_for_quorum(size_bytes))
             }
-            RaftBody::AppendResponse { index, .. } => *index <= last.index,
+            RaftBody::AppendResponse { index, rejection_hint } => {
+                *index <= last.index
+                    && (rejection_hint.is_some() || is_acknowledgment_valid(&self.core, context, from, *index))
+            }
             RaftBody::Heartbeat { matched_index, compactable_index, is_needed, .. } => {
                 if term >= self.core.raft.term {
                     if self.is_disk_contradicted(context, is_current, *matched_index) {

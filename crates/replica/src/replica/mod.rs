@@ -5,6 +5,7 @@
 
 mod apply;
 mod election;
+mod fences;
 mod inbound;
 mod reconfiguration;
 mod rejoin;
@@ -21,6 +22,7 @@ use coppicedb_storage::{CheckpointId, LogSequence};
 use raft::eraftpb::HardState as RaftHardState;
 use raft::{INVALID_ID, StateRole};
 
+use self::fences::FenceCheck;
 pub(crate) use self::inbound::Verdict;
 use self::repair::{RepairReceiver, RepairSender};
 use self::resume::HeldToken;
@@ -130,6 +132,7 @@ pub(crate) struct Replica {
     held_tokens: BTreeMap<NodeId, HeldToken>,
     election: Election,
     rejoin: Option<Rejoin>,
+    fence_check: Option<FenceCheck>,
     repair_receiver: RepairReceiver,
     repair_sender: RepairSender,
     vote_floors: VoteFloors,
@@ -192,6 +195,7 @@ impl Replica {
             held_tokens: BTreeMap::new(),
             election: Election::default(),
             rejoin: is_rejoining.then(|| Rejoin::new(context)),
+            fence_check: None,
             repair_receiver: RepairReceiver::default(),
             repair_sender: RepairSender::default(),
             vote_floors,
@@ -439,6 +443,7 @@ impl Replica {
             learners: configuration.learners.iter().map(|id| id.get_node_id()).collect(),
             last_index: raft.raft_log.last_index(),
             commit_index: raft.raft_log.committed,
+            has_pending_configuration: self.leadership.is_some() && raft.has_pending_conf(),
             awaited_nodes: self.list_awaited_nodes(context),
         }
     }

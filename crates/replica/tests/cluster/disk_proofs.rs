@@ -182,6 +182,7 @@ fn test_trusted_disk_serves_and_the_absent_member_returns_by_a_snapshot() {
     assert_stays_rejoining(&mut cluster, 1);
     assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
     cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
     cluster.start_machine(2);
     cluster.verify_groups();
     assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1);
@@ -265,4 +266,145 @@ fn test_replica_follows_a_member_that_it_has_fenced_after_its_trust_was_interrup
     reboot_machine(&mut cluster, 1);
     cluster.network.cut_links.clear();
     cluster.verify_groups();
+}
+
+/// Trusts machine 0 while machine 2 is down, and then stops machine 1, which is still rejoining.
+fn lose_the_peer_of_a_trusted_disk(cluster: &mut Cluster) {
+    (0..2).for_each(|index| reboot_machine(cluster, index));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(0).trust_disk(), Ok(vec![GROUP]));
+    cluster.run_for(SECOND);
+    cluster.kill_process(1);
+}
+
+#[test]
+fn test_trusted_disk_serves_with_the_member_that_it_has_fenced() {
+    for is_log_compacted in [false, true] {
+        let mut cluster = create_cluster(3);
+        cluster.kill_process(2);
+        (0..5).for_each(|_| _ = cluster.write_durably(GROUP));
+        if is_log_compacted {
+            cluster.get_host(0).begin_checkpoint().unwrap();
+        }
+        cluster.run_for(SECOND);
+        lose_the_peer_of_a_trusted_disk(&mut cluster);
+        cluster.start_machine(2);
+        cluster.write_durably(GROUP);
+        assert_eq!(cluster.get_status(0, GROUP).unwrap().voters.len(), 3);
+        cluster.start_machine(1);
+        cluster.verify_groups();
+    }
+}
+
+#[test]
+fn test_fenced_former_leader_loses_its_uncommitted_entries_and_then_counts() {
+    let mut cluster = create_cluster(3);
+    cluster.set_placement(GROUP, vec![2, 0, 1]);
+    cluster.wait_for_convergence();
+    cluster.isolate_machine(2);
+    for _ in 0..20 {
+        cluster.submit_operation(2, GROUP, Operation::Write);
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.kill_process(2);
+    cluster.network.cut_links.clear();
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    lose_the_peer_of_a_trusted_disk(&mut cluster);
+    cluster.start_machine(2);
+    cluster.write_durably(GROUP);
+    cluster.start_machine(1);
+    cluster.verify_groups();
+}
+
+/// Machine 2 has committed entries at the indexes of the new leader's, and Raft would take them for a match.
+#[test]
+fn test_fenced_member_with_another_history_confirms_no_write() {
+    let mut cluster = create_cluster(3);
+    let image = cluster.machines[1].disk.create_image();
+    cluster.isolate_machine(0);
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some_and(|index| index != 0));
+    let leader = cluster.find_leader(GROUP).unwrap();
+    let (key, value) = (b"lost".to_vec().into(), "lost".into());
+    cluster.get_host(leader).get_leader_store(GROUP).unwrap().write(Effect::Put { column: Column(9), key, value });
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    cluster.restore_disk(1, &image);
+    cluster.network.cut_links.clear();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some());
+    let leader = cluster.find_leader(GROUP).unwrap();
+    let commit_index = cluster.get_status(leader, GROUP).unwrap().commit_index;
+    cluster.kill_process(1 - leader);
+    (0..5).for_each(|_| {
+        cluster.submit_operation(leader, GROUP, Operation::Write);
+        cluster.run_for(SECOND / 100);
+    });
+    cluster.start_machine(2);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_status(leader, GROUP).unwrap().commit_index, commit_index);
+    cluster.start_machine(1 - leader);
+    cluster.verify_groups();
+}
+
+/// The claim of machine 1 reaches the leader, whose answer is lost, so the group stays in its era.
+fn fence_the_third_member(cluster: &mut Cluster) {
+    cluster.network.cut_links.extend([(1, 2), (2, 1)]);
+    reboot_machine(cluster, 1);
+    cluster.run_for(2 * SECOND);
+    cluster.network.cut_links.insert((0, 1));
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+}
+
+#[test]
+fn test_leader_keeps_a_fenced_voter_that_follows_it() {
+    let mut cluster = create_cluster(3);
+    fence_the_third_member(&mut cluster);
+    cluster.run_for(SECOND / 10);
+    cluster.kill_process(1);
+    cluster.run_for(3 * SECOND);
+    cluster.write_durably(GROUP);
+    assert_eq!(cluster.get_status(0, GROUP).unwrap().voters.len(), 3);
+    cluster.network.cut_links.clear();
+    cluster.start_machine(1);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1, "only its first snapshot");
+}
+
+#[test]
+fn test_follower_lifts_its_fence_before_it_leads() {
+    let mut cluster = create_cluster(3);
+    fence_the_third_member(&mut cluster);
+    cluster.run_for(SECOND / 10);
+    reboot_machine(&mut cluster, 1);
+    cluster.network.cut_links.clear();
+    cluster.set_placement(GROUP, vec![2, 1, 0]);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1, "only its first snapshot");
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.find_leader(GROUP), Some(1));
+    assert_eq!(cluster.get_status(1, GROUP).unwrap().voters.len(), 3);
+    cluster.start_machine(2);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 0);
+}
+
+#[test]
+fn test_disk_is_trusted_after_boots_that_ended_before_their_first_sync() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    cluster.cut_power(1);
+    let image = cluster.machines[1].disk.create_image();
+    for _ in 0..10 {
+        cluster.machines[1].stalled_until = cluster.now + SECOND;
+        cluster.restore_disk(1, &image);
+        cluster.run_for(SECOND / 2);
+    }
+    cluster.restore_disk(1, &image);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    cluster.write_durably(GROUP);
 }

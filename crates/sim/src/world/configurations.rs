@@ -112,6 +112,9 @@ impl ConfigurationMonitor {
                     check_fault_tolerance(map, group_id, previous, &status)?;
                 }
                 history.placements = vec![group.target_members.clone()];
+            } else if previous.has_pending_configuration && status.has_pending_configuration {
+                // A leader cannot take back a change because a voter that was silent at its proposal has returned.
+                status.live_voters.retain(|node_id| previous.live_voters.contains(node_id));
             }
             history.status = status;
         }

@@ -1,0 +1,92 @@
+//! Lifts the fences of [`crate::ReplicaHost::trust_disk`] once the fenced members have shown that they are needless.
+//!
+//! If the operator was wrong, a fenced member has committed entries that the group has replaced, and its Raft
+//! acknowledges them without comparing their terms. A leader therefore sends it entries and snapshots, which it accepts
+//! only where they fit, but counts none of its acknowledgments.
+//!
+//! Invariant: a replica lifts its fences only after every fenced member has reported, under a nonce from after the latest
+//! fence, this replica's term and a log that is a prefix of this replica's. No such member then has an entry that the
+//! trusted disk has forgotten and this replica lacks, and none leads a later term from which it could get one.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use crate::context::{Context, NO_RECORD};
+use crate::identity::{LogPosition, ReplicaId};
+use crate::message::{Body, Report};
+
+/// The queries that a replica sends to the members that it has fenced.
+pub(super) struct FenceCheck {
+    nonce: u64,
+    reports: BTreeMap<ReplicaId, Report>,
+}
+
+impl Replica {
+    /// Discards the reports that precede a new fence.
+    pub fn restart_fence_check(&mut self) {
+        self.fence_check = None;
+    }
+
+    /// Returns the fenced members of the applied configuration and of all later ones, unless their nodes are removed.
+    fn list_fenced_members(&self, context: &Context) -> Vec<ReplicaId> {
+        let later_configurations = self.core.get_log().iterate_configurations_after(self.core.raft.raft_log.applied);
+        let mut ids: Vec<_> = self.core.get_configuration().iterate_members().collect();
+        later_configurations.for_each(|configuration| ids.extend(configuration.iterate_members()));
+        ids.retain(|&id| {
+            id != self.core.id && context.is_fenced(self.core.group_id, id) && !context.cluster.is_removed(id)
+        });
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    /// Returns whether the log that ends at `last` is a prefix of this one.
+    fn has_log_prefix(&self, last: LogPosition) -> bool {
+        let own_last = self.core.get_last_position();
+        (last.term == own_last.term && last.index <= own_last.index)
+            || (last.index >= self.core.get_log().get_base_index()
+                && self.core.raft.raft_log.match_term(last.index, last.term))
+    }
+
+    /// Returns the members whose fences can be lifted, or else asks them again. Call it at each tick.
+    pub fn check_fences(&mut self, context: &mut Context) -> Vec<ReplicaId> {
+        let ids = self.list_fenced_members(context);
+        if ids.is_empty() || self.is_rejoining() {
+            self.fence_check = None;
+            return Vec::new();
+        }
+        let is_verified = |id| {
+            let report = self.fence_check.as_ref().and_then(|check| check.reports.get(id));
+            report.is_some_and(|report| report.term == self.core.raft.term && self.has_log_prefix(report.last))
+        };
+        // Before that, this replica's log can end with entries that the leader of its term is about to replace.
+        let follows_leader = self.core.get_last_position().term == self.core.raft.term;
+        if follows_leader && ids.iter().all(is_verified) {
+            self.fence_check = None;
+            return ids;
+        }
+        let create_check = || FenceCheck { nonce: context.rng.u64(1..), reports: BTreeMap::new() };
+        let nonce = self.fence_check.get_or_insert_with(create_check).nonce;
+        for id in ids {
+            context.send_message(self.core.get_address(id), Body::create_query(nonce), NO_RECORD);
+        }
+        Vec::new()
+    }
+
+    pub(super) fn is_fence_nonce(&self, nonce: u64) -> bool {
+        self.fence_check.as_ref().is_some_and(|check| check.nonce == nonce)
+    }
+
+    pub(super) fn handle_fence_report(&mut self, report: Report) {
+        let committed = report.committed.position;
+        let has_other_history = committed.index >= self.core.get_log().get_base_index()
+            && !self.core.raft.raft_log.match_term(committed.index, committed.term);
+        if let Some(leadership) = &mut self.leadership {
+            tracing::debug!(group_id = %self.core.group_id, ?report, has_other_history, "a fenced member has reported");
+            leadership.observe_fenced_history(report.id, has_other_history);
+        }
+        if let Some(check) = &mut self.fence_check {
+            check.reports.insert(report.id, report);
+        }
+    }
+}

@@ -1,0 +1,36 @@
+# Bug 636: a fence stopped two intact replicas of three
+
+**Found by** the independent test of membership, and by simulator seed 704730. The independent test of suspected bugs found the second part.
+
+## The fence was never lifted
+
+C is down, and A and B lose power. The operator trusts A's disk, B fails, and C returns. A and C ran with current disks, and no group served. No command and no restart helped.
+
+**Cause.** A had [fenced](../decisions/850-resume-tokens.md#trust-disk) C: as a leader it sent C nothing, and removed it. That removal needed C's acknowledgment, and only A had a log that could win an election.
+The fence also stayed on every follower, so it could stop a group long after the command.
+
+**Fix.** Entries and snapshots cannot harm a fenced member, because it accepts them only where they fit. Only its acknowledgments can be false. So a leader now sends it both, and counts none of its acknowledgments.
+Every replica with a fence asks the fenced members for their logs at each tick. It lifts the fence once they have its own term and a prefix of its own log. A leader removes a fenced member only if that is silent or has committed an entry which the leader lacks.
+No message or record has changed, so a member of release 0.2.0 is handled in the same way.
+
+| Rejected option | Why |
+| --- | --- |
+| Lift the fence once the member's *committed* position is in the leader's log | The member can learn afterwards, from another absent member, that its remaining entries are committed too. And after a reboot, the leader's log usually begins behind that position. |
+| Lift each member's fence by itself | With five voters, another absent member can lead a later term with the trusted disk's forgotten acknowledgments. |
+| Never remove a fenced member | A replica that joins later would lead without the fence. |
+
+**Cost.** A silent member is removed half an election timeout later than before. A fenced member that is behind the leader's memory gets a snapshot, although spill files could update it.
+If the claim was wrong and the group needs the fenced member, the group still waits for its other members, since that member's history differs.
+
+**A new failure of the simulator.** A removal that was proposed while the member was silent can commit after its return. Seed 1000120 then counted it as a healthy voter that was dropped.
+The check now counts a voter only if it has answered ever since the change was proposed.
+
+## An interrupted boot made `trust-disk` refuse a current disk
+
+**Cause.** A rejoin sent its new generation before the record was synced. After another power loss, the next boot had the same count with another random suffix. In one case of two that was lower, so a peer declared the disk outdated.
+
+**Fix.** No message leaves a node before its generation is durable. That adds one sync to a rejoin.
+
+## Tests
+
+`crates/replica/tests/cluster/disk_proofs.rs` has six new cases, and four planted bugs name them. `test_trusted_disk_serves_and_the_absent_member_returns_by_a_snapshot` now keeps the member down for a second longer, since one that returns at once needs no snapshot.
