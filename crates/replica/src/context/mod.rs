@@ -84,8 +84,8 @@ pub(crate) struct Context {
     /// The nodes that a peer's report has named as members of a group of this node.
     pub reported_nodes: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
-    /// The groups whose resume tokens the holders have not confirmed yet.
-    pub undelivered_tokens: BTreeSet<GroupId>,
+    /// The holders that have not confirmed their resume tokens yet.
+    pub undelivered_tokens: BTreeSet<(GroupId, ReplicaId)>,
     /// See [`crate::ReplicaHost::trust_disk`].
     pub fenced_replicas: BTreeSet<(GroupId, ReplicaId)>,
     /// See [`crate::ReplicaHost::set_entry_interval`].

@@ -12,8 +12,10 @@ use super::ReplicaHost;
 use crate::identity::ReplicaId;
 use crate::replica::{Replica, ResumeToken};
 
-/// The node record with the resume token of each replica that has one.
+/// The node record with the resume token of each replica that has exactly one.
 const TOKENS_RECORD_KEY: &str = "resume-tokens";
+/// The node record with the resume tokens of each replica that has several. It exists since format version 10.
+const SHARED_TOKENS_RECORD_KEY: &str = "shared-resume-tokens";
 /// The node record that exists from a peer's proof that the disk is old until the end of the rejoin.
 const OUTDATED_RECORD_KEY: &str = "outdated-disk";
 /// The node record with the replicas whose acknowledgments this node does not count.
@@ -38,12 +40,14 @@ impl ReplicaHost {
             self.get_node_record(FENCES_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
         let tokens: BTreeMap<GroupId, ResumeToken> =
             self.get_node_record(TOKENS_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
+        let shared_tokens: BTreeMap<GroupId, Vec<ResumeToken>> =
+            self.get_node_record(SHARED_TOKENS_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
         let mut has_token = false;
-        for (group_id, token) in tokens {
+        for (group_id, tokens) in tokens.into_iter().map(|(id, token)| (id, vec![token])).chain(shared_tokens) {
             if let Some(replica) = self.replicas.by_group.get_mut(&group_id)
-                && replica.core.id == token.issuer
+                && tokens.iter().all(|token| token.issuer == replica.core.id)
             {
-                replica.resume_token = replica.get_truncation_floor().is_none().then_some(token);
+                replica.resume_tokens = if replica.get_truncation_floor().is_none() { tokens } else { Vec::new() };
                 has_token = true;
             }
         }
@@ -51,11 +55,22 @@ impl ReplicaHost {
     }
 
     pub(super) fn store_resume_tokens(&mut self) {
-        let replicas = self.replicas.by_group.iter();
-        let tokens: BTreeMap<_, _> = replicas.filter_map(|(id, replica)| Some((id, replica.resume_token?))).collect();
-        let record = (!tokens.is_empty()).then(|| encode(&tokens));
-        if self.get_node_record(TOKENS_RECORD_KEY) != record.as_ref() {
-            self.set_node_record(TOKENS_RECORD_KEY, record);
+        let (mut tokens, mut shared_tokens) = (BTreeMap::new(), BTreeMap::new());
+        for (group_id, replica) in &self.replicas.by_group {
+            match &replica.resume_tokens[..] {
+                [] => {}
+                [token] => _ = tokens.insert(group_id, token),
+                several_tokens => _ = shared_tokens.insert(group_id, several_tokens),
+            }
+        }
+        let records = [
+            (TOKENS_RECORD_KEY, (!tokens.is_empty()).then(|| encode(&tokens))),
+            (SHARED_TOKENS_RECORD_KEY, (!shared_tokens.is_empty()).then(|| encode(&shared_tokens))),
+        ];
+        for (key, record) in records {
+            if self.get_node_record(key) != record.as_ref() {
+                self.set_node_record(key, record);
+            }
         }
     }
 
@@ -64,12 +79,13 @@ impl ReplicaHost {
     pub fn issue_resume_tokens(&mut self) {
         let mut tokens = Vec::new();
         self.replicas.touch_all(|replica| {
-            tokens.extend(replica.issue_resume_token(&mut self.context).map(|token| (replica.core.group_id, token)));
+            let group_id = replica.core.group_id;
+            tokens.extend(replica.issue_resume_tokens(&mut self.context).into_iter().map(|token| (group_id, token)));
         });
         self.store_resume_tokens();
         for (group_id, token) in tokens {
             self.replicas.by_group[&group_id].offer_resume_token(&mut self.context, token);
-            self.context.undelivered_tokens.insert(group_id);
+            self.context.undelivered_tokens.insert((group_id, token.holder));
         }
     }
 

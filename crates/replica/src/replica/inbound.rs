@@ -43,20 +43,21 @@ impl Replica {
             {
                 self.raise_truncation_floor(truncation_floor);
                 if is_token_spent {
-                    self.handle_spent_token(nonce);
+                    self.handle_spent_token(from.get_node_id(), nonce);
                 }
                 return self.handle_report(context, from, nonce, report);
             }
             Body::ResumeToken { value, configuration_index } if is_current => {
                 self.hold_resume_token(context, from, value, configuration_index);
             }
-            Body::ResumeTokenResponse => _ = context.undelivered_tokens.remove(&self.core.group_id),
+            Body::ResumeTokenResponse => _ = context.undelivered_tokens.remove(&(self.core.group_id, from)),
             Body::RepairRequest(request) => self.repair_sender.handle_request(from, *request),
             Body::RepairChunk(chunk) => self.repair_receiver.handle_chunk(&self.core, from, chunk),
             // This replica has voted in no later term, which is all that the leader needs to know.
             Body::Confirm { term, round } if !self.is_rejoining() && self.core.raft.term <= term => {
                 context.send_message(self.core.get_address(from), Body::ConfirmResponse { term, round }, NO_RECORD);
             }
+            Body::ConfirmResponse { .. } if self.leadership.is_none() => _ = self.voter_silence_ticks.insert(from, 0),
             body => {
                 if let Some(leadership) = self.leadership.as_mut().filter(|_| is_current) {
                     leadership.handle_response(&mut self.core, context, from, body);

@@ -125,11 +125,13 @@ pub(crate) struct Replica {
     pub is_queued: bool,
     /// The earliest timer that the host holds for this replica.
     pub timer: Option<MonotonicTime>,
-    /// Present from a clean stop until the end of the next rejoin.
-    pub resume_token: Option<ResumeToken>,
+    /// One for each holder, from a clean stop until the end of the next rejoin.
+    pub resume_tokens: Vec<ResumeToken>,
 
     /// The resume tokens of other members, by their nodes.
     held_tokens: BTreeMap<NodeId, HeldToken>,
+    /// The voters that have recently answered a ping, with the ticks since.
+    voter_silence_ticks: BTreeMap<ReplicaId, u32>,
     election: Election,
     rejoin: Option<Rejoin>,
     fence_check: Option<FenceCheck>,
@@ -191,8 +193,9 @@ impl Replica {
             has_freed_store: false,
             is_queued: false,
             timer: None,
-            resume_token: None,
+            resume_tokens: Vec::new(),
             held_tokens: BTreeMap::new(),
+            voter_silence_ticks: BTreeMap::new(),
             election: Election::default(),
             rejoin: is_rejoining.then(|| Rejoin::new(context)),
             fence_check: None,
@@ -339,6 +342,9 @@ impl Replica {
         if let Some(ended) = self.leadership.take_if(|leadership| !is_leader || leadership.term != raft.term)
             && ended.is_serving
         {
+            // A shutdown issues its resume tokens right after the handoff.
+            let live_ids = self.core.get_configuration().voters.iter().filter(|&&id| ended.is_live(&self.core, id));
+            self.voter_silence_ticks = live_ids.map(|&id| (id, 0)).collect();
             tracing::info!(%group_id, term = ended.term, "leadership lost");
             context.storage.evict_spaces(self.core.store_id.get_spaces());
             context.events.push_back(ReplicaEvent::LeadershipLost(group_id));
@@ -375,6 +381,7 @@ impl Replica {
             self.flush_raft(context);
         } else {
             self.tick_follower(context);
+            self.ping_token_holders(context);
             if self.is_needed {
                 context.quorum_allowance.count_group();
             }

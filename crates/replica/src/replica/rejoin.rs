@@ -29,7 +29,7 @@ enum Evidence {
     Unknown,
     /// This process has issued a resume token, so only a later one can end the rejoin.
     TokenIssued,
-    /// The holder has spent the resume token, so the replica has forgotten nothing.
+    /// Every holder has spent its resume token, so the replica has forgotten nothing.
     TokenSpent,
     /// An operator has declared the disk current, while these members did not answer.
     Trusted { absent_ids: Vec<ReplicaId> },
@@ -39,6 +39,8 @@ pub(super) struct Rejoin {
     evidence: Evidence,
     nonce: u64,
     reports: BTreeMap<ReplicaId, Report>,
+    /// The nodes that have spent their resume tokens for this rejoin.
+    vouching_nodes: BTreeSet<NodeId>,
     /// Members that have reported, and nodes that have answered a query about any replica.
     answered: BTreeSet<ReplicaId>,
     /// The addresses that were queried since the last tick.
@@ -52,6 +54,7 @@ impl Rejoin {
             evidence: Evidence::Unknown,
             nonce: context.rng.u64(1..),
             reports: BTreeMap::new(),
+            vouching_nodes: BTreeSet::new(),
             answered: BTreeSet::new(),
             queried: BTreeSet::new(),
             elapsed_ticks: 0,
@@ -107,18 +110,21 @@ impl Replica {
         self.rejoin = Some(Rejoin { evidence: Evidence::TokenIssued, ..Rejoin::new(context) });
     }
 
-    pub(super) fn handle_spent_token(&mut self, nonce: u64) {
+    pub(super) fn handle_spent_token(&mut self, holder: NodeId, nonce: u64) {
         if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| rejoin.nonce == nonce)
-            && self.resume_token.is_some()
+            && !self.resume_tokens.is_empty()
             && matches!(rejoin.evidence, Evidence::Unknown)
         {
-            rejoin.evidence = Evidence::TokenSpent;
+            rejoin.vouching_nodes.insert(holder);
+            if self.resume_tokens.iter().all(|token| rejoin.vouching_nodes.contains(&token.holder.get_node_id())) {
+                rejoin.evidence = Evidence::TokenSpent;
+            }
         }
     }
 
     /// Makes the rejoin wait for every member again.
     pub fn revoke_disk_proofs(&mut self) {
-        self.resume_token = None;
+        self.resume_tokens.clear();
         if let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| !matches!(rejoin.evidence, Evidence::TokenIssued)) {
             rejoin.evidence = Evidence::Unknown;
         }
@@ -369,7 +375,7 @@ impl Replica {
         let record = Record::FinishRejoin { group_id, hard_state, vote_floors: self.vote_floors.clone() };
         self.core.term_sequence = context.append_record(&record);
         self.logged_state = hard_state;
-        self.resume_token = None;
+        self.resume_tokens.clear();
         self.probe_nonce = context.rng.u64(..);
         self.reset_election();
         context.statistics.finished_rejoin_count += 1;

@@ -1,11 +1,12 @@
 //! Resume tokens, with which one member vouches for the disk of another that has stopped cleanly.
 //!
 //! The issuer syncs a random token after its last vote, acknowledgment and confirmation, and gives it to one holder,
-//! which keeps it in memory. See `journal/decisions/850-resume-tokens.md`.
+//! which keeps it in memory. With more than three voters, further holders get one each, and all must be spent. See
+//! `journal/decisions/850-resume-tokens.md`.
 //!
 //! Invariant: while a holder has an unspent token, no copy of the issuer's disk has made a promise since the token.
 //! Any copy must first rejoin, and so query the holder, which spends or discards the token. No quorum exists without
-//! the two, so the holder is still a member unless it has seen another configuration.
+//! the issuer and its holders, so these are still members unless one of them has seen another configuration.
 
 use coppicedb_protocol::{LogIndex, NodeId};
 use raft::INVALID_ID;
@@ -15,6 +16,12 @@ use super::Replica;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::ReplicaId;
 use crate::message::Body;
+
+/// Earlier releases know only one holder for each replica.
+const SHARED_TOKENS_FORMAT_VERSION: u32 = 10;
+
+/// With fewer voters, one holder suffices.
+const MIN_SHARING_VOTER_COUNT: usize = 5;
 
 /// A token at its issuer. It is stored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,17 +61,47 @@ impl Replica {
         }
     }
 
-    /// Creates a token, if a member can hold one, and then makes no further promise in this process.
-    pub fn issue_resume_token(&mut self, context: &mut Context) -> Option<ResumeToken> {
-        let (issuer, holder) = (self.core.id, self.choose_token_holder()?);
-        let configuration = self.core.get_configuration();
-        let has_quorum_of_others = configuration.has_quorum(|id| id != issuer && id != holder);
-        if self.is_rejoining() || has_quorum_of_others || self.get_settled_configuration_index().is_none() {
-            return None;
+    /// Pings the other voters of a large group. A follower would not know otherwise which of them are live, nor the
+    /// incarnations to which its tokens must be addressed.
+    pub(super) fn ping_token_holders(&mut self, context: &mut Context) {
+        self.voter_silence_ticks.retain(|_, ticks| {
+            *ticks += 1;
+            *ticks <= context.election_ticks / 2
+        });
+        let voters = &self.core.get_configuration().voters;
+        if voters.len() >= MIN_SHARING_VOTER_COUNT && self.core.raft.leader_id != INVALID_ID {
+            for &id in voters.iter().filter(|&&id| id != self.core.id) {
+                let body = Body::Confirm { term: self.core.raft.term, round: 0 };
+                context.send_message(self.core.get_address(id), body, NO_RECORD);
+            }
         }
+    }
+
+    /// Returns voters that are likely to be live, and without which and this replica no quorum exists.
+    fn choose_token_holders(&self, context: &Context) -> Option<Vec<ReplicaId>> {
+        let (issuer, configuration) = (self.core.id, self.core.get_configuration());
+        let mut holders = vec![self.choose_token_holder()?];
+        let is_live = |id: ReplicaId| match &self.leadership {
+            Some(leadership) => leadership.is_live(&self.core, id),
+            None => self.voter_silence_ticks.contains_key(&id),
+        };
+        let can_share = context.storage.get_format_versions().active >= SHARED_TOKENS_FORMAT_VERSION;
+        while configuration.has_quorum(|id| id != issuer && !holders.contains(&id)) {
+            let mut candidates = configuration.voters.iter().copied().filter(|&id| id != issuer && is_live(id));
+            holders.push(candidates.find(|id| can_share && !holders.contains(id))?);
+        }
+        Some(holders)
+    }
+
+    /// Creates the tokens, if members can hold them, and then makes no further promise in this process.
+    pub fn issue_resume_tokens(&mut self, context: &mut Context) -> Vec<ResumeToken> {
+        let can_issue = !self.is_rejoining() && self.get_settled_configuration_index().is_some();
+        let Some(holders) = self.choose_token_holders(context).filter(|_| can_issue) else { return Vec::new() };
         self.suspend_replica(context);
-        self.resume_token = Some(ResumeToken { issuer, holder, value: context.rng.u64(..) });
-        self.resume_token
+        let issuer = self.core.id;
+        let create_token = |holder| ResumeToken { issuer, holder, value: context.rng.u64(..) };
+        self.resume_tokens = holders.into_iter().map(create_token).collect();
+        self.resume_tokens.clone()
     }
 
     /// Sends `token` once it is synced. It is sent only once, so that no second process of the holder gets it.
@@ -90,7 +127,7 @@ impl Replica {
 
     /// Returns the value that the queries of a rejoin present to `node_id`.
     pub(super) fn get_token_value(&self, node_id: NodeId) -> Option<u64> {
-        self.resume_token.filter(|token| token.holder.get_node_id() == node_id).map(|token| token.value)
+        self.resume_tokens.iter().find(|token| token.holder.get_node_id() == node_id).map(|token| token.value)
     }
 
     /// Returns whether the query with `nonce` spends the token of `sender`. Any other query of its node discards it.

@@ -154,6 +154,41 @@ fn test_no_token_is_issued_if_the_other_voters_are_a_quorum_without_its_holder()
     assert_stays_rejoining(&mut cluster, 1);
 }
 
+/// Returns five voters under format version 10. Machines 3 and 4 are down.
+fn create_five_voters_without_a_zone() -> Cluster {
+    let mut cluster = create_cluster(5);
+    cluster.set_placement(GROUP, (0..5).collect());
+    (0..5).for_each(|index| _ = cluster.get_host(index).get_storage_mut().raise_format_version(10));
+    cluster.verify_groups();
+    (3..5).for_each(|index| cluster.kill_process(index));
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+#[test]
+fn test_one_of_five_voters_resumes_while_two_others_are_down() {
+    for index in [0, 1] {
+        let mut cluster = create_five_voters_without_a_zone();
+        cluster.stop_with_resume_tokens(index);
+        reboot_machine(&mut cluster, index);
+        cluster.write_durably(GROUP);
+        assert_eq!(cluster.get_host(index).get_statistics().resumed_replica_count, 1, "index={index}");
+    }
+}
+
+/// The other holder and the absent voters are a quorum, and could have replaced the first.
+#[test]
+fn test_one_of_five_voters_needs_both_of_its_holders() {
+    for holder_index in [0, 2] {
+        let mut cluster = create_five_voters_without_a_zone();
+        stop_follower(&mut cluster);
+        cluster.kill_process(holder_index);
+        cluster.start_machine(holder_index);
+        reboot_machine(&mut cluster, 1);
+        assert_stays_rejoining(&mut cluster, 1);
+    }
+}
+
 #[test]
 fn test_truncated_log_has_no_token_and_cannot_be_trusted() {
     let mut cluster = create_cluster(3);
