@@ -76,8 +76,11 @@ pub(super) struct MapCopy {
 impl MapCopy {
     pub fn from_stored(stored: &[u8], own_id: NodeId) -> Result<Self, DecodeError> {
         let (map, removed_nodes, state) = match decode(stored)? {
-            // It can be an old copy that has led alone.
-            StoredCopy::Version1 { map, removed_nodes } => (map, removed_nodes, DiskState::Active),
+            // It can be an old copy that has led alone. Its own epoch then shows that, unless it precedes all epochs.
+            StoredCopy::Version1 { map, removed_nodes } => {
+                let state = if map.collect_epochs().0.is_empty() { DiskState::Active } else { DiskState::Confirmed };
+                (map, removed_nodes, state)
+            }
             StoredCopy::Version2 { map, removed_nodes, state } => (map, removed_nodes, state),
             #[cfg(feature = "next-version")]
             StoredCopy::NextVersion(state, map, removed_nodes) => (map, removed_nodes, state),
@@ -391,9 +394,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn test_copy_of_directory_version_8_opens_as_active() {
+    fn test_copy_without_an_epoch_opens_as_active() {
         let stored = StoredCopy::Version1 { map: VersionedMap::default().build_delta(0), removed_nodes: [].into() };
         let copy = MapCopy::from_stored(&encode(&stored), NodeId(1)).unwrap();
         assert_eq!([copy.state, copy.durable_state], [DiskState::Active; 2]);
+    }
+
+    #[test]
+    fn test_copy_of_directory_version_8_opens_as_confirmed() {
+        let mut map = VersionedMap::default().build_delta(0);
+        map.records.push((1, crate::versioned_map::Record::Epoch(1, Some(7))));
+        let stored = StoredCopy::Version1 { map, removed_nodes: [].into() };
+        let copy = MapCopy::from_stored(&encode(&stored), NodeId(1)).unwrap();
+        assert_eq!([copy.state, copy.durable_state], [DiskState::Confirmed; 2]);
     }
 }
