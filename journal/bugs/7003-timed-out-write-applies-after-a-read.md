@@ -9,7 +9,7 @@
 | The client timed out after 1 s and closed its connection | The gateway kept retrying until its own deadline. | The gateway watches the connection, and withdraws the write: no further try or prepare is sent. The same holds for a table operation. |
 | A try is already in the network, or the request waits in a proxy | | Unchanged |
 
-**Why the last row has no fix.** The client's timeout is an event on its own machine, of which the server learns late or never. Take a request that a proxy holds for ten seconds, and the
+**Why the last row seemed to have no fix.** The client's timeout is an event on its own machine, of which the server learns late or never. Take a request that a proxy holds for ten seconds, and the
 same request sent ten seconds later. The server receives the same bytes at the same time, apart from `X-Amz-Date`, which can be 15 minutes off. It must apply the second, so it applies the
 first. Likewise, a try that is on its way to the leader cannot be overtaken by its withdrawal. Asking the gateway once more before the commit only moves the window to that answer. A read is
 therefore conclusive 6 s after the request's arrival, as P7 says, and a retry with the same id is conclusive at once.
@@ -18,4 +18,29 @@ The simulator used to stop judging late writes once any clock had frozen (bug 40
 
 **Cost.** A client that pipelines writes gets `ThrottlingException` for those that are followed, if its connection was idle, or never drained, for 5 s. No AWS SDK pipelines.
 
-**Tests.** `api/tests/protocol/deadlines.rs`, `test_withdrawn_write_is_not_sent_again` and `test_withdrawn_table_operation_is_not_sent_again`. `test_write_that_a_proxy_delays_does_not_apply_after_a_read_missed_it` is expected to fail.
+**Tests.** `api/tests/protocol/deadlines.rs`, `test_withdrawn_write_is_not_sent_again` and `test_withdrawn_table_operation_is_not_sent_again`.
+
+## The network's delay
+
+**Found again by** the independent reproduction of the stated limits. A relay held a TLS client's bytes for 17 to 20 s, and in 15 of 15 cases the write applied after the read that had missed it.
+
+**The wrong step above** is that the server receives the same input in both cases. It also knows when it last wrote to that connection, and a client that does not pipeline cannot have sent its request before it received that.
+
+**Fix** (`api/src/send_time.rs`). A write's deadline starts 0.8 s after the earliest time at which it can have been sent, if that precedes its arrival. That time is the later of the connection's last output and the request's `X-Amz-Date`, converted with an offset that prompt requests of the same connection have shown.
+
+| Choice | Reason |
+| --- | --- |
+| Only a request that arrives within 1 s of the last output is a sample | The first proposal took the least difference of arrival and date. On a congested connection, that baseline contains the delay. |
+| Of several samples, the one that dates requests earliest counts, for a minute | An SDK can sign a request and then queue it, which would hide as much delay later. |
+| A refusal discards the sample and keeps the connection | The retry follows that response, so it needs no sample and becomes the next one. |
+| A second refusal without a sample closes the connection | A client that never retries, and writes rarely, would otherwise be refused for ever. |
+| A request with `X-Forwarded-For`, `Forwarded` or `Via` is exempt | A proxy's connection carries many clocks, and each retry can get another idle connection. The shipped configurations now add the header. |
+| One more second for each 32 KB | A slow upload must still succeed. |
+
+The load test's verifier waits 6 s again, where bug 490 had raised it to 51 s. That has not yet run in an overload of separate machines.
+
+**Cost.** A write that follows a pause of its connection has up to 2.2 s less of its deadline. The first write on a connection that was opened 6 s earlier, and the first after a client's clock steps back, need one retry. Each request parses its date once more.
+
+**What remains.** Time inside or behind an HTTP proxy, which only a signed deadline could cover. The first request of a connection without TLS, whose handshake can end as late as its data arrives. A connection whose only samples were signed long before they were sent, or whose client's clock has just jumped ahead.
+
+**Tests.** `api/tests/protocol/delayed_writes.rs`. Five of its seven tests failed before the fix, and the other two cover ordinary use.

@@ -21,4 +21,6 @@ How a request still arrives after its client has seen a connection error was not
 **Fix.** `--max-network-delay` lengthens the wait after a try without a response, and the load test passes 45 s. That flag has not run on separate machines. The manual says that a client's own timeout does not recall a request.
 A verification with `--cache-directory` also names the slots that differ, since the first run had only two digests to show.
 
+That was a weaker check and no fix. The server now [refuses such a write](7003-timed-out-write-applies-after-a-read.md#the-networks-delay), and the load test no longer passes the flag.
+
 **Tests.** `test_write_without_a_response_is_read_back_after_the_network_delay`, `test_connection_of_an_abandoned_request_is_reset` and `test_verification_names_a_changed_slot_from_the_cache`.

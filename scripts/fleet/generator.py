@@ -15,8 +15,6 @@ from options import Options
 # The greatest --setup-timeout.
 UNLIMITED_SECONDS = 86_400
 CANCELLATION_POLL_SECONDS = 2
-# The network of an overloaded virtual machine has held packets for 26 s.
-MAX_NETWORK_DELAY_SECONDS = 45
 
 
 @dataclass(frozen=True)
@@ -104,8 +102,6 @@ class Generator:
             f"--endpoints={','.join(options.list_endpoints())}",
         ]
         command += [f"--fallback-endpoints={url}" for url in options.list_fallback_endpoints()]
-        if not options.get_host(0).startswith("127."):
-            command.append(f"--max-network-delay={MAX_NETWORK_DELAY_SECONDS}")
         can_lose_generator = not options.client_count and any(phase.name == "machine-loss" for phase in options.phases)
         if can_lose_generator and population.workload != "load":
             command.append("--write-ahead")

@@ -148,7 +148,8 @@ fn run_server(listener: TcpListener, config: ServerConfig) {
             let (stream, _) = listener.accept().await.unwrap();
             stream.set_nodelay(true).unwrap();
             tokio::task::spawn_local(async move {
-                let clock = server.create_arrival_clock(tokio::time::Instant::now());
+                let clock =
+                    server.create_arrival_clock(coppicedb_api::ConnectionDates::new(tokio::time::Instant::now()));
                 server.serve_connection(DatedStream::new(stream, clock, |_| false)).await;
             });
         }

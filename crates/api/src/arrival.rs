@@ -9,6 +9,7 @@
 //! - [`Arrival::received_at`] is at most [`MAX_UNCONFIRMED_WAIT`] after the time at which it received the last byte. It
 //!   excludes the time in which flow control held that byte at the sender because this node did not read.
 
+use crate::send_time::SendClock;
 use bytes::BufMut;
 use coppicedb_protocol::REQUEST_TIMEOUT;
 use std::task::{Context, Poll, ready};
@@ -66,12 +67,28 @@ pub(crate) struct Arrival {
     pub received_at: Instant,
 }
 
+/// What dates the later requests of a connection that no thread serves.
+#[derive(Clone, Copy)]
+pub struct ConnectionDates {
+    /// None of its unread input arrived before this time.
+    empty_at: Instant,
+    send_clock: SendClock,
+}
+
+impl ConnectionDates {
+    /// Returns those of a connection that was established no earlier than `established_at`.
+    pub fn new(established_at: Instant) -> Self {
+        Self { empty_at: established_at, send_clock: SendClock::new(established_at) }
+    }
+}
+
 /// Dates the input that has not yet been read from one connection.
 pub struct ArrivalClock<'a> {
     poll_clock: &'a PollClock,
     /// An earlier poll did not include the socket.
     registered_at: Instant,
     unread_input: Arrival,
+    send_clock: SendClock,
 }
 
 /// A read that has found the socket empty.
@@ -82,11 +99,16 @@ struct PendingRead {
 }
 
 impl<'a> ArrivalClock<'a> {
-    pub(crate) fn new(poll_clock: &'a PollClock, empty_at: Instant) -> Self {
+    pub(crate) fn new(poll_clock: &'a PollClock, ConnectionDates { empty_at, send_clock }: ConnectionDates) -> Self {
         poll_clock.connection_count.update(|count| count + 1);
         poll_clock.new_connection.notify_one();
         let unread_input = Arrival { first_byte_at: empty_at, received_at: empty_at };
-        Self { poll_clock, registered_at: Instant::now(), unread_input }
+        Self { poll_clock, registered_at: Instant::now(), unread_input, send_clock }
+    }
+
+    /// Precedes a TLS handshake, whose answer the client must have received before it sends a request.
+    pub fn record_output(&mut self) {
+        self.send_clock.record_output();
     }
 
     /// Runs `future`, such as a TLS handshake. While it is pending, it must wait for the socket and hold no byte of a request.
@@ -158,9 +180,16 @@ impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
         Self { inner: stream, has_partial_record, latest_read: clock.unread_input, clock, next_request: None }
     }
 
-    /// Returns the stream, and a time before which none of its unread input arrived.
-    pub fn into_parts(self) -> (S, Instant) {
-        (self.inner, self.clock.unread_input.first_byte_at)
+    /// Returns the stream, and what another thread needs to date its requests.
+    pub fn into_parts(self) -> (S, ConnectionDates) {
+        (
+            self.inner,
+            ConnectionDates { empty_at: self.clock.unread_input.first_byte_at, send_clock: self.clock.send_clock },
+        )
+    }
+
+    pub(crate) fn get_send_clock(&mut self) -> &mut SendClock {
+        &mut self.clock.send_clock
     }
 
     async fn read_bytes(&mut self, buffer: &mut impl BufMut) -> (io::Result<usize>, Duration) {

@@ -11,6 +11,7 @@ use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::LARGE_STEP_BYTES;
 use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
+use crate::send_time::DeadlineStart;
 use crate::{Backend, Server};
 use futures_util::future::select;
 use std::future::{pending, poll_fn};
@@ -262,9 +263,12 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         };
         let disconnection = SetOnce::new();
         let mut request = request.attach_disconnection(&disconnection);
-        request.upload_duration = received_at - first_byte_at;
+        let deadline_start = self.stream.get_send_clock().date_request(&request, first_byte_at, received_at);
+        if let DeadlineStart::At(started_at) = deadline_start {
+            request.upload_duration = started_at.saturating_duration_since(first_byte_at);
+        }
         select(
-            pin!(server.handle_request(&request, &mut self.response, received_at)),
+            pin!(server.handle_request(&request, &mut self.response, received_at, deadline_start)),
             pin!(watch_stream(&mut self.stream, &mut pipelined_byte, &disconnection)),
         )
         .await;
@@ -286,6 +290,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         output_reservation.grow_to(message.len(), usize::MAX);
         // The thread first encodes its other responses. Consecutive sends cost less than sends between other work.
         requeue_task().await;
+        self.stream.get_send_clock().record_output();
         write_message(&mut self.stream.inner, &mut self.timer, server, message).await?;
 
         self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);

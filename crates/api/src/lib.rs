@@ -19,12 +19,13 @@ mod operations;
 mod permissions;
 mod request_context;
 mod sdk;
+mod send_time;
 mod server;
 mod sigv4;
 mod table_cache;
 mod target;
 
-pub use arrival::{ArrivalClock, DatedStream};
+pub use arrival::{ArrivalClock, ConnectionDates, DatedStream};
 pub use audit::AuditLog;
 pub use backend::{Backend, BackupState, OtherRequest, OtherResponse, TableStatistics};
 pub use credentials::{AccessKey, CredentialStore, Credentials, CredentialsError};

@@ -40,6 +40,8 @@ pub(crate) struct Request<'a> {
     user_agent: &'a [u8],
     pub expects_continue: bool,
     pub is_keep_alive: bool,
+    /// It has `Via`, `Forwarded` or `X-Forwarded-For`.
+    pub is_proxied: bool,
     /// The body is chunked and has not been decoded, so `size_bytes` covers only the head.
     pub has_pending_chunks: bool,
     /// `Content-Encoding: gzip`. The signature covers the compressed body.
@@ -90,6 +92,7 @@ impl<'a> Request<'a> {
             legacy_retry_state: b"",
             user_agent: b"",
             expects_continue: false,
+            is_proxied: false,
             has_pending_chunks: false,
             is_gzip: false,
             size_bytes: 0,
@@ -102,6 +105,9 @@ impl<'a> Request<'a> {
         for &Header { name, value } in request.headers {
             let is_named = |expected: &str| name.eq_ignore_ascii_case(expected);
             match name.len() {
+                3 | 9 | 15 if ["via", "forwarded", "x-forwarded-for"].into_iter().any(is_named) => {
+                    request.is_proxied = true
+                }
                 4 if is_named("host") && request.host.is_empty() => request.host = value,
                 4 if is_named("host") => return reject(400, "a request must have a single Host header".into()),
                 6 if is_named("origin") => request.origin = Some(value),
@@ -222,7 +228,7 @@ impl<'a> Request<'a> {
         attempt.or_else(|| Some(retry_count()?.saturating_add(1)))
     }
 
-    fn is_mutation(&self) -> bool {
+    pub fn is_mutation(&self) -> bool {
         Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
     }
 

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 pub(crate) struct RequestContext {
     /// The `x-amzn-RequestId` of the response.
     pub id: u64,
+    /// The start of the deadline. For a write that the network may have delayed, it precedes the arrival.
     pub received_at: Instant,
     pub permissions: Rc<Permissions>,
     /// See [`RequestRecord::table_id`].

@@ -2,7 +2,7 @@
 //!
 //! Threads share only values that change rarely, so a small request takes no lock and writes no shared cache line.
 
-use crate::arrival::{ArrivalClock, PollClock};
+use crate::arrival::{ArrivalClock, ConnectionDates, PollClock};
 use crate::authentication::{Authorization, Verifier, check_local_origin, get_claimed_key_id};
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
@@ -10,6 +10,7 @@ use crate::large_requests::WRITE_CAPACITY_BYTES;
 use crate::message::{JSON_CONTENT_TYPE, MAX_HEADER_COUNT, Request, ResponseBuffer};
 use crate::operations::execute_operation;
 use crate::request_context::{RequestContext, RequestRecord};
+use crate::send_time::DeadlineStart;
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{AuditLog, Backend, CredentialStore, Operation, OtherRequest, Permissions};
@@ -131,10 +132,9 @@ impl<B: Backend> Server<B> {
         self.poll_clock.record_polls().await
     }
 
-    /// Starts to date the input of a socket that is already registered with this thread's runtime. None of its unread
-    /// input arrived before `empty_at`.
-    pub fn create_arrival_clock(&self, empty_at: Instant) -> ArrivalClock<'_> {
-        ArrivalClock::new(&self.poll_clock, empty_at)
+    /// Starts to date the input of a socket that is already registered with this thread's runtime.
+    pub fn create_arrival_clock(&self, dates: ConnectionDates) -> ArrivalClock<'_> {
+        ArrivalClock::new(&self.poll_clock, dates)
     }
 
     pub(crate) fn generate_unique_id(&self) -> u128 {
@@ -152,6 +152,7 @@ impl<B: Backend> Server<B> {
         request: &Request<'_>,
         response: &mut ResponseBuffer,
         received_at: Instant,
+        deadline_start: DeadlineStart,
     ) {
         if self.verifier.is_none()
             && let Err(error) = check_local_origin(request)
@@ -168,8 +169,14 @@ impl<B: Backend> Server<B> {
         };
         let (request_id, receive_duration) = (self.generate_request_id(), received_at.elapsed());
         let mut table_id = None;
-        let result = match self.admit_request(operation, request).await {
-            Ok(permissions) => {
+        let result = match (self.admit_request(operation, request).await, deadline_start) {
+            (Ok(_), DeadlineStart::Expired { closes_connection }) => {
+                response.closes_connection = closes_connection;
+                let message = "the write was not executed, because the network may have delayed it beyond its deadline; \
+                               sign it again and repeat it";
+                Err(ApiError::new(ErrorKind::NotSubmitted, message))
+            }
+            (Ok(permissions), DeadlineStart::At(received_at)) => {
                 let context = RequestContext { id: request_id, received_at, permissions, table_id: Cell::new(None) };
                 let result = if request.is_gzip {
                     Box::pin(async {
@@ -184,7 +191,7 @@ impl<B: Backend> Server<B> {
                 table_id = context.table_id.get();
                 result
             }
-            Err(error) => {
+            (Err(error), _) => {
                 response.closes_connection = !matches!(error.kind, ErrorKind::NotSubmitted | ErrorKind::AccessDenied);
                 Err(error)
             }

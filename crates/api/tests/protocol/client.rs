@@ -135,7 +135,7 @@ impl Fixture {
         let server = self.0.clone();
         let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
         tokio::task::spawn_local(async move {
-            let clock = server.create_arrival_clock(established_at);
+            let clock = server.create_arrival_clock(coppicedb_api::ConnectionDates::new(established_at));
             server.serve_connection(DatedStream::new(server_stream, clock, |_| false)).await;
         });
         Connection(BufReader::new(client_stream))

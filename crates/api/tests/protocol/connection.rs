@@ -238,7 +238,7 @@ fn test_request_of_a_disconnected_client_is_not_submitted() {
                 }
                 Server::new(MemoryBackend::default(), ServerConfig::new(None))
             };
-            let clock = server.create_arrival_clock(Instant::now());
+            let clock = server.create_arrival_clock(coppicedb_api::ConnectionDates::new(Instant::now()));
             server.serve_connection(DatedStream::new(stream, clock, |_| false)).await;
             assert_eq!(*server.get_backend().requests.borrow(), [], "is_paused={is_paused}");
         });

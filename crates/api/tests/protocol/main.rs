@@ -6,6 +6,7 @@ mod batches;
 mod client;
 mod connection;
 mod deadlines;
+mod delayed_writes;
 mod encodings;
 mod fuzz;
 mod half_close;

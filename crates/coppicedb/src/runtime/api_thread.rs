@@ -10,7 +10,7 @@ use super::unauthenticated::{
     serve_until_eviction,
 };
 use crate::process::get_open_file_limit;
-use coppicedb_api::{DatedStream, Server, ServerConfig};
+use coppicedb_api::{ConnectionDates, DatedStream, Server, ServerConfig};
 use coppicedb_protocol::{NodeId, REQUEST_TIMEOUT};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, atomic::Ordering};
@@ -34,22 +34,22 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 enum ClientStream {
     /// It is not yet registered with a runtime, and needs a ticket of these connections before it is read.
     Accepted(std::net::TcpStream, Arc<BufferTickets>),
-    /// Another thread has released it. None of its unread input arrived before this time.
-    Plain(TcpStream, Instant),
-    Tls(Box<TlsStream<RecordSocket>>, Instant),
+    /// Another thread has released it.
+    Plain(TcpStream, ConnectionDates),
+    Tls(Box<TlsStream<RecordSocket>>, ConnectionDates),
 }
 
 impl From<DatedStream<'_, TcpStream>> for ClientStream {
     fn from(stream: DatedStream<'_, TcpStream>) -> Self {
-        let (socket, empty_at) = stream.into_parts();
-        Self::Plain(socket, empty_at)
+        let (socket, dates) = stream.into_parts();
+        Self::Plain(socket, dates)
     }
 }
 
 impl From<DatedStream<'_, Box<TlsStream<RecordSocket>>>> for ClientStream {
     fn from(stream: DatedStream<'_, Box<TlsStream<RecordSocket>>>) -> Self {
-        let (stream, empty_at) = stream.into_parts();
-        Self::Tls(stream, empty_at)
+        let (stream, dates) = stream.into_parts();
+        Self::Tls(stream, dates)
     }
 }
 
@@ -146,7 +146,7 @@ async fn serve_stream(
         ClientStream::Accepted(socket, buffered_connections) => {
             socket.set_nodelay(true)?;
             let socket = TcpStream::from_std(socket)?;
-            let mut clock = server.create_arrival_clock(read_establishment_time(&socket));
+            let mut clock = server.create_arrival_clock(ConnectionDates::new(read_establishment_time(&socket)));
             let wait_for_input = async {
                 let timeout = server.get_config().transfer_timeout;
                 tokio::time::timeout(timeout, clock.wait_for_input(socket.peek(&mut [0]))).await??;
@@ -162,18 +162,19 @@ async fn serve_stream(
             let Some(acceptor) = tls_acceptor else {
                 return Ok(Box::pin(server.serve_connection(date_plain_stream(socket, clock))).await.map(Into::into));
             };
+            clock.record_output();
             let handshake = clock.wait_for_input(Box::pin(acceptor.accept(RecordSocket::new(socket))));
             let stream = Box::new(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??);
             Box::pin(server.serve_connection(date_tls_stream(stream, clock))).await.map(Into::into)
         }
-        ClientStream::Plain(mut socket, empty_at) => {
+        ClientStream::Plain(mut socket, dates) => {
             adopt_socket(&mut socket)?;
-            let stream = date_plain_stream(socket, server.create_arrival_clock(empty_at));
+            let stream = date_plain_stream(socket, server.create_arrival_clock(dates));
             Box::pin(server.resume_connection(stream)).await.map(Into::into)
         }
-        ClientStream::Tls(mut stream, empty_at) => {
+        ClientStream::Tls(mut stream, dates) => {
             adopt_socket(&mut stream.get_mut().0.socket)?;
-            let stream = date_tls_stream(stream, server.create_arrival_clock(empty_at));
+            let stream = date_tls_stream(stream, server.create_arrival_clock(dates));
             Box::pin(server.resume_connection(stream)).await.map(Into::into)
         }
     })

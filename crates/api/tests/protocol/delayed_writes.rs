@@ -1,0 +1,141 @@
+//! A write that the network has delayed is refused, and one that is only preceded by a pause of its client is not.
+
+use crate::client::{Connection, Fixture, TABLE, build_key, encode_request, format_sdk_headers, run_test};
+use serde_json::json;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+struct Client {
+    connection: Connection,
+    /// Its clock shows 12:10:00 at this time.
+    clock_origin: Instant,
+    extra_headers: &'static str,
+}
+
+impl Client {
+    fn new(fixture: &Fixture) -> Self {
+        Self { connection: fixture.open_connection(), clock_origin: Instant::now(), extra_headers: "" }
+    }
+
+    fn encode_put(&self, attempt: u32, padding_bytes: usize) -> Vec<u8> {
+        let seconds = 600 + Instant::now().duration_since(self.clock_origin).as_secs();
+        let date = format!("x-amz-date: 20270110T12{:02}{:02}Z\r\n", seconds / 60, seconds % 60);
+        let mut item = build_key("a", 1);
+        item["padding"] = json!({ "S": "x".repeat(padding_bytes) });
+        let headers = format!("{date}{}{}", format_sdk_headers("id", attempt), self.extra_headers);
+        encode_request("PutItem", &headers, json!({ "TableName": TABLE, "Item": item }).to_string())
+    }
+
+    /// Signs a put after `idle_seconds`, and delivers it `delay_seconds` later. Returns its status.
+    async fn send_put(&mut self, attempt: u32, idle_seconds: u64, delay_seconds: u64) -> u16 {
+        sleep(Duration::from_secs(idle_seconds)).await;
+        let request = self.encode_put(attempt, 0);
+        sleep(Duration::from_secs(delay_seconds)).await;
+        self.connection.send_bytes(request).await;
+        self.connection.read_response().await.unwrap().status
+    }
+}
+
+#[test]
+fn test_delayed_write_is_refused_on_a_new_a_used_and_an_idle_connection() {
+    run_test(async {
+        for (earlier_count, idle_seconds) in [(0, 0), (2, 0), (2, 100)] {
+            for (attempt, expected_status) in [(1, 400), (2, 500)] {
+                let fixture = Fixture::start_with_table().await;
+                let mut client = Client::new(&fixture);
+                for _ in 0..earlier_count {
+                    assert_eq!(client.send_put(1, 0, 0).await, 200);
+                }
+                fixture.items.take();
+                assert_eq!(client.send_put(attempt, idle_seconds, 6).await, expected_status);
+                assert!(
+                    fixture.items.borrow().is_empty(),
+                    "earlier_count={earlier_count}, idle_seconds={idle_seconds}"
+                );
+                assert_eq!(client.send_put(attempt + 1, 0, 0).await, 200);
+            }
+        }
+    });
+}
+
+#[test]
+fn test_delay_shortens_the_deadline_of_a_write() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        fixture.latency.set(Duration::from_secs(2));
+        assert_eq!([client.send_put(1, 0, 3).await, client.send_put(1, 0, 4).await], [200, 400]);
+    });
+}
+
+#[test]
+fn test_delayed_request_teaches_no_clock_offset() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        assert_eq!([client.send_put(1, 0, 4).await, client.send_put(1, 0, 8).await], [200, 400]);
+    });
+}
+
+#[test]
+fn test_write_after_a_pause_of_its_client_keeps_most_of_its_deadline() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        assert_eq!(client.send_put(1, 0, 0).await, 200);
+        fixture.latency.set(Duration::from_millis(3_700));
+        for idle_seconds in [2, 7, 290] {
+            assert_eq!(client.send_put(1, idle_seconds, 0).await, 200, "idle_seconds={idle_seconds}");
+        }
+    });
+}
+
+#[test]
+fn test_clock_that_steps_back_or_an_unused_connection_costs_one_retry() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        for clock_step in [Duration::ZERO, Duration::from_secs(15)] {
+            sleep(Duration::from_secs(15)).await;
+            client.clock_origin += clock_step;
+            let statuses = [client.send_put(1, 0, 0).await, client.send_put(2, 0, 0).await];
+            assert_eq!((statuses, client.send_put(1, 30, 0).await), ([400, 200], 200));
+        }
+    });
+}
+
+/// Its next connection starts with a request that shows its clock.
+#[test]
+fn test_connection_of_a_client_that_does_not_retry_is_closed_at_its_second_refusal() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        assert_eq!([client.send_put(1, 10, 0).await, client.send_put(1, 10, 0).await], [400, 400]);
+        let closed_at = Instant::now();
+        assert!(client.connection.read_response().await.is_none() && closed_at.elapsed() < Duration::from_secs(5));
+    });
+}
+
+#[test]
+fn test_read_a_slow_upload_and_a_request_of_a_proxy_are_served() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        sleep(Duration::from_secs(10)).await;
+        fixture.freeze_map();
+        fixture.advance_stale_map();
+        let input = json!({ "TableName": TABLE, "Key": build_key("a", 1) }).to_string();
+        client.connection.send_bytes(encode_request("GetItem", "x-amz-date: 20270110T120000Z\r\n", input)).await;
+        assert_eq!(client.connection.read_response().await.unwrap().status, 200);
+
+        for part in client.encode_put(1, 390_000).chunks(40_000) {
+            sleep(Duration::from_secs(1)).await;
+            client.connection.send_bytes(part).await;
+        }
+        assert_eq!(client.connection.read_response().await.unwrap().status, 200);
+
+        for extra_headers in ["Via: 1.1 haproxy\r\n", "X-Forwarded-For: 127.0.0.2\r\n", "Forwarded: for=_a\r\n"] {
+            assert_eq!(Client { extra_headers, ..Client::new(&fixture) }.send_put(1, 10, 0).await, 200);
+        }
+    });
+}
