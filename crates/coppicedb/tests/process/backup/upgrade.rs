@@ -1,4 +1,4 @@
-//! The backups that commits 40d8802 and 7d50ad21 wrote stay restorable, and continue after the upgrade.
+//! The backups that commits 40d8802, 7d50ad21 and 7cf37bb3 wrote stay restorable, and continue after the upgrade.
 //!
 //! The archive has the data directory of a one-node cluster, and the destination of its running backup, which is relative
 //! to the node's working directory. After the last manifest, that cluster restored its tables with the suffix `-copy` and
@@ -8,7 +8,7 @@ use crate::client::Client;
 use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{collections::BTreeMap, fs, process::Command, time::UNIX_EPOCH};
+use std::{collections::BTreeMap, collections::BTreeSet, fs, process::Command, time::UNIX_EPOCH};
 
 const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-4.tar.gz");
 /// Only the destination of a backup of that commit, during which one trade with a token added 100 gold.
@@ -18,6 +18,8 @@ const TRADE_ARCHIVE_PATH: &str =
 /// the tokens `trade-0` to `trade-3` each moved 100 gold.
 const VERSION_3_ARCHIVE_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.1.0-format-8.tar.gz");
+/// Like [`VERSION_3_ARCHIVE_PATH`], of release 0.2.0. Its table `wallets` has the index `by_guild` and a stream.
+const FORMAT_9_ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backups/coppice-0.2.0-format-9.tar.gz");
 const ARCHIVED_PEER_ADDRESS: &str = "127.0.0.1:17530";
 const LAST_ARCHIVED_TIME: u64 = 1_799_419_776;
 
@@ -143,6 +145,32 @@ fn test_backup_of_manifest_version_3_is_restored_and_continues_in_its_chain() {
         let output = sandbox.expect_success(&format_restore(&sandbox, time));
         assert_eq!(output.matches("The result has ").count(), expected_bound_count, "output={output}");
         assert_tables(&sandbox, time, expected_tables, json!("expiry"));
+    }
+}
+
+#[test]
+fn test_backup_of_format_9_is_restored_with_its_index_and_continues_after_the_finalization() {
+    let sandbox = Sandbox::new();
+    extract_members(&sandbox, FORMAT_9_ARCHIVE_PATH, &[]);
+    let expected: Expected = serde_json::from_slice(&fs::read(sandbox.get_path("expected.json")).unwrap()).unwrap();
+    let peer_port = sandbox.first_port + PEER_PORT_OFFSET;
+    let _node =
+        sandbox.spawn_node(0, &format!("--peer-listen 127.0.0.1:{peer_port} --advertise {ARCHIVED_PEER_ADDRESS}"));
+    let first_time = wait_until_archived(&sandbox);
+    sandbox.expect_success(&format!("admin finalize-upgrade --endpoint {}", sandbox.get_url(0)));
+    let mut client = Client::new(vec![sandbox.get_url(0)]);
+    for (time, expected_tables) in [
+        (wait_until_archived(&sandbox), &expected.final_tables),
+        (first_time, &expected.final_tables),
+        (expected.archived_time, &expected.archived_tables),
+    ] {
+        assert_restored(&sandbox, time, expected_tables);
+        let request =
+            json!({ "TableName": format!("wallets-{time}"), "IndexName": "by_guild", "ConsistentRead": true });
+        let [entries, expected_entries] =
+            [&client.call_operation("Scan", &request).unwrap()["Items"], &expected_tables["wallets"]]
+                .map(|items| BTreeSet::from_iter(items.as_array().unwrap().iter().map(Value::to_string)));
+        assert_eq!(entries, expected_entries, "time={time}");
     }
 }
 
