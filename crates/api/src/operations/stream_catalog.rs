@@ -17,9 +17,9 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const MAX_PAGE_LENGTH: i64 = 100;
-/// How long UpdateTable waits for a stream to be enabled or disabled, which usually takes three rounds of marks.
-const TRANSITION_TIMEOUT: Duration = Duration::from_secs(2);
-const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long UpdateTable waits for every group to get a new or ending feed, which usually takes three rounds of marks.
+pub(super) const TRANSITION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const TRANSITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]

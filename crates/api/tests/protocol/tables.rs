@@ -1,9 +1,11 @@
 //! Table operations, and requests through a node whose cluster map is stale.
 
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, merge_objects, run_test};
-use coppicedb_protocol::{ClientError, ClientRequest};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClientError, ClientRequest, ClusterMap, TableRecord, format_feed_table_name};
 use serde_json::json;
 use std::time::Duration;
+use tokio::time::Instant;
 
 #[test]
 fn test_description_shows_every_change() {
@@ -159,5 +161,38 @@ fn test_invalid_index_name_reaches_no_catalog() {
             fixture.call_table("UpdateTable", input).await.assert_error("ValidationException", "IndexName must be");
         }
         assert!(fixture.requests.borrow().is_empty());
+    });
+}
+
+#[test]
+fn test_index_deletion_returns_once_every_group_has_it() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let definitions = json!([{ "AttributeName": "price", "AttributeType": "N" }]);
+        let key_schema = json!([{ "AttributeName": "price", "KeyType": "HASH" }]);
+        let creation = json!({ "Create": { "IndexName": "offers", "KeySchema": key_schema, "Projection": { "ProjectionType": "ALL" } } });
+        let input = json!({ "AttributeDefinitions": definitions, "GlobalSecondaryIndexUpdates": [creation] });
+        assert_eq!(fixture.call_table("UpdateTable", input).await.status, 200);
+
+        // The hidden table of an index stays in the map until every group has logged its deletion.
+        fixture.freeze_map();
+        let feed_id = TableId(1_000);
+        let change_map = |change: &dyn Fn(&mut ClusterMap)| change(fixture.stale_map.borrow_mut().as_mut().unwrap());
+        change_map(&|map| {
+            let table = (**map.tables.values().next().unwrap()).clone();
+            let hidden_table =
+                TableRecord { id: feed_id, name: format_feed_table_name(feed_id), is_deleting: true, ..table };
+            map.tables.insert(feed_id, hidden_table.into());
+        });
+        let started_at = Instant::now();
+        let input = json!({ "GlobalSecondaryIndexUpdates": [{ "Delete": { "IndexName": "offers" } }] });
+        let delete_index =
+            async { (fixture.call_table("UpdateTable", input).await.status, started_at.elapsed().as_millis()) };
+        let finish_deletion = async {
+            tokio::time::sleep(Duration::from_millis(700)).await;
+            change_map(&|map| drop(map.tables.remove(&feed_id)));
+        };
+        let (result, ()) = tokio::join!(delete_index, finish_deletion);
+        assert!(matches!(result, (200, 700..800)), "result={result:?}");
     });
 }
