@@ -302,3 +302,20 @@ fn test_expiry_waits_for_the_backlog_of_an_index() {
     assert_eq!(run_expiry(cluster, NOW, 10), 0);
     assert_eq!(cluster.call_leader(ROOT, |leader, _| leader.list_feed_backlogs().len()), 1);
 }
+
+#[test]
+#[should_panic(expected = "known issue 704")]
+fn test_expired_item_is_deleted_although_checks_of_it_overlap() {
+    let mut cluster = create_cluster([EXPIRED]);
+    let key = create_player_key(0);
+    let mut check = create_conditional_put(&key, 0, 0);
+    check.action.kind = WriteKind::Check;
+    let mut holder = cluster.prepare_write(check.clone());
+    for _ in 0..30 {
+        run_expiry(&mut cluster, NOW, 1);
+        let attempt = cluster.issue_attempt_id();
+        cluster.submit_prepare(attempt, check.clone());
+        cluster.release_key(std::mem::replace(&mut holder, attempt), &key);
+    }
+    assert_eq!(count_items(&mut cluster), 0, "known issue 704");
+}
