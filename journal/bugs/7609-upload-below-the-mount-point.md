@@ -1,6 +1,6 @@
 # An upload below the mount point of an unmounted volume counts as archived
 
-Found by the independent test of streams.
+Found by the independent test of streams. That of the operator's tools found the same in a backup: an unmount of 8 s during a scan made every restore fail, while `backup status` showed restorable times.
 
 ## Symptom
 

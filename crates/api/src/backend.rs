@@ -18,6 +18,11 @@ pub trait Backend: 'static {
     /// Returns the node's copy of the cluster map. The server caches tables by name until the version changes.
     fn get_cluster_map(&self) -> Arc<ClusterMap>;
 
+    /// Returns whether every node of the cluster supports the format `version`.
+    fn is_format_version_active(&self, _version: u32) -> bool {
+        true
+    }
+
     /// Executes a request, no write of which applies after `deadline`. The future must complete shortly after it.
     fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult>;
 

@@ -20,7 +20,7 @@ mod stream_tests;
 mod tasks;
 mod watermarks;
 
-pub use archive::objects::{ObjectClient, format_marker_name};
+pub use archive::objects::{ObjectClient, format_marker, format_marker_name};
 pub use check::{CheckedPage, DifferenceKind, IndexCheck};
 pub use client::fetch_watermarks;
 pub use host::{FeedClient, FeedConfig, FeedHost};

@@ -169,6 +169,10 @@ impl<'a, H: FeedHost> Retention<'a, H> {
     /// Expires the records that were older than the retention period of `feed` when the generation had `age`.
     async fn advance_horizon(&self, feed: &FeedRecord, age: Duration) -> StreamResult<()> {
         let retention = Duration::from_secs(feed.retention_seconds);
+        // A consumer that has finished the parent just in time gets another retention period to open this generation.
+        if feed.definition.parent_id.is_some() && age < 2 * retention {
+            return Ok(());
+        }
         let expired_age = age.saturating_sub(retention + retention / CLOCK_MARGIN_DIVISOR);
         let sample = self.table.find_sample_at(expired_age).await?;
         if sample.age_ms == 0 {

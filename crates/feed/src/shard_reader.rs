@@ -42,7 +42,7 @@ pub enum ShardStart {
     Latest,
     /// After this position.
     After(StreamPosition),
-    /// At the first record with at least this Unix time in milliseconds.
+    /// At the first record with at least this Unix time in milliseconds. It fails if such a record can have been deleted.
     Time(u64),
 }
 
@@ -243,6 +243,8 @@ impl<C: FeedClient> ShardReader<'_, C> {
 
     /// Returns the cursor for the first page.
     pub async fn open_cursor(&self, start: ShardStart) -> StreamResult<ShardCursor> {
+        let start_position =
+            StreamPosition::from_sequence_end(self.feed.start.sequence.ok_or(StreamError::Unavailable)?);
         let mut min_unix_ms = 0;
         let position = match (start, self.feed.get_end_sequence()) {
             (ShardStart::After(position), _) => self.find_block(position).await.map(|_| position)?,
@@ -256,12 +258,10 @@ impl<C: FeedClient> ShardReader<'_, C> {
                 min_unix_ms = unix_ms;
                 // The sequence of a record is never below its wall time.
                 let time = u64::try_from(Duration::from_millis(unix_ms).as_nanos()).unwrap_or(u64::MAX);
-                let horizon = self.get_table().read_horizon().await?;
-                StreamPosition::from_sequence_end(horizon.max(Timestamp(time.saturating_sub(1))))
+                let position = StreamPosition::from_sequence_end(Timestamp(time.saturating_sub(1))).max(start_position);
+                self.find_block(position).await.map(|_| position)?
             }
         };
-        let start_position =
-            StreamPosition::from_sequence_end(self.feed.start.sequence.ok_or(StreamError::Unavailable)?);
         Ok(ShardCursor { position: position.max(start_position), resolved: Timestamp::default(), min_unix_ms })
     }
 

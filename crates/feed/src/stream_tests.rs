@@ -6,7 +6,7 @@ use crate::stream_table::{StreamResult, StreamTable};
 use crate::watermarks::tests::build_map;
 use crate::*;
 use bytes::Bytes;
-use coppicedb_model::{Direction, Item, Key, KeyRange};
+use coppicedb_model::{Direction, Item, Key, KeyRange, TableId};
 use coppicedb_protocol::*;
 use futures_util::FutureExt;
 use std::cell::{Cell, RefCell};
@@ -34,6 +34,7 @@ struct TestCluster {
     /// The objects below the mount point, and those on the volume.
     objects: RefCell<[BTreeMap<String, Bytes>; 2]>,
     is_mounted: Cell<bool>,
+    key_fingerprint: Cell<u64>,
     /// The number of uploads after which the volume is unmounted, and whether it returns after the next one.
     unmount_plan: Cell<Option<(usize, bool)>>,
     /// Runs after the next answer of the catalog.
@@ -57,6 +58,8 @@ fn build_watermarks(delivered: u64, is_recent: bool) -> Watermarks {
 impl TestCluster {
     fn new(retention_seconds: u64) -> Self {
         let mut map = build_map(1, None);
+        let (id, members) = (GroupId::CONTROLLER, vec![NodeId(1)]);
+        map.groups.insert(id, GroupRecord { id, members, target_members: Vec::new(), is_active: true });
         let location = Location::default();
         let (deleted_generations, errors, candidates) = Default::default();
         let owners = vec![1];
@@ -86,8 +89,9 @@ impl TestCluster {
     fn add_record(&self, sequence: u64) {
         self.watermarks.set(build_watermarks(sequence, true));
         let (sequence, timestamp) = (Timestamp(sequence), Timestamp(sequence));
+        let unix_ms = Duration::from_nanos(sequence.0).as_millis() as u64;
         let origin =
-            ChangeOrigin { group_id: GroupId(1), sequence, timestamp, attempt: None, unix_ms: 0, is_expiry: false };
+            ChangeOrigin { group_id: GroupId(1), sequence, timestamp, attempt: None, unix_ms, is_expiry: false };
         let keys = StreamEntry::Horizon(sequence).to_value().to_item();
         let record = StreamRecord { origin, event: StreamEvent::Insert, keys, old_image: None, new_image: None };
         let key = StreamSeries::Shard(0).build_key(self.get_feed().id, origin.get_position());
@@ -123,6 +127,23 @@ impl TestCluster {
         let map = self.get_map();
         let pass = Pass { host: self, config: CONFIG, map: &map, archive: map.feeds.archive.as_ref().unwrap() };
         run_future(pass.move_shards(&self.get_feed(), &[0])).is_ok()
+    }
+
+    /// Runs the passes that delete the expired objects, and returns whether they have succeeded.
+    fn delete_expired_objects(&self) -> bool {
+        let (map, mut listings) = (self.get_map(), BTreeMap::new());
+        let pass = Pass { host: self, config: CONFIG, map: &map, archive: map.feeds.archive.as_ref().unwrap() };
+        (0..2).all(|_| {
+            self.store_sample();
+            run_future(pass.delete_expired_objects(&mut listings)).iter().all(Result::is_ok)
+        })
+    }
+
+    /// Returns the sequences of the first page from `start`.
+    fn read_first_page(&self, start: ShardStart) -> StreamResult<Vec<u64>> {
+        let page =
+            self.call_reader(async |reader| reader.read_page(reader.open_cursor(start).await?, 100, self).await)?;
+        Ok(page.records.iter().map(|record| record.origin.sequence.0).collect())
     }
 
     fn call_reader<T>(&self, call: impl AsyncFnOnce(ShardReader<'_, Self>) -> T) -> T {
@@ -209,6 +230,10 @@ impl FeedHost for TestCluster {
 impl ObjectClient for TestCluster {
     fn get_instance_id(&self) -> u64 {
         1
+    }
+
+    fn get_key_fingerprint(&self) -> u64 {
+        self.key_fingerprint.get()
     }
 
     async fn put_object(&self, _: &Location, name: &str, content: Bytes) -> Result<(), String> {
@@ -353,4 +378,58 @@ fn test_last_record_is_found_in_the_cluster_in_the_archive_and_after_its_expiry(
     trimmed.trim_records();
     let expected = [Err(StreamError::Trimmed), Ok(40), Ok(40), Ok(50)];
     assert_eq!([30, 40, 45, 50].map(|through| trimmed.find_last_sequence(through)), expected);
+}
+
+#[test]
+fn test_cluster_with_another_key_deletes_no_object() {
+    let cluster = TestCluster::new(3_600);
+    cluster.key_fingerprint.set(1);
+    assert!(cluster.delete_expired_objects(), "the empty marker of an earlier release is adopted");
+    cluster.add_record(10);
+    cluster.sample_for(10);
+    assert!(cluster.move_records());
+    cluster.change_feed(|feed| feed.retention_seconds = 1);
+    cluster.trim_records();
+    for (key_fingerprint, expected) in [(2, (false, 2)), (1, (true, 1))] {
+        cluster.key_fingerprint.set(key_fingerprint);
+        assert_eq!((cluster.delete_expired_objects(), cluster.objects.borrow()[1].len()), expected);
+    }
+}
+
+#[test]
+fn test_start_time_fails_only_if_a_later_record_was_deleted() {
+    let cluster = TestCluster::new(10);
+    cluster.add_record(5_000_000);
+    assert_eq!(cluster.read_first_page(ShardStart::Time(0)), Ok(vec![5_000_000]));
+    cluster.watermarks.set(build_watermarks(8_000_000, true));
+    cluster.sample_for(20);
+    cluster.add_record(9_000_000);
+    cluster.trim_records();
+    let expected = [Err(StreamError::Trimmed), Ok(vec![9_000_000]), Ok(vec![9_000_000])];
+    assert_eq!(
+        [ShardStart::Time(5), ShardStart::Time(6), ShardStart::Oldest].map(|start| cluster.read_first_page(start)),
+        expected
+    );
+}
+
+/// Returns the first page of a child with a retention of 100 s and one record, `pause_seconds` after its start.
+fn read_child_after_pause(pause_seconds: u64) -> StreamResult<Vec<u64>> {
+    let cluster = TestCluster::new(100);
+    cluster.change_feed(|feed| feed.definition.parent_id = Some(TableId(99)));
+    cluster.add_record(10);
+    cluster.sample_for(pause_seconds);
+    cluster.trim_records();
+    cluster.read_first_page(ShardStart::Oldest)
+}
+
+#[test]
+fn test_child_keeps_its_first_records_for_two_retention_periods() {
+    assert_eq!([198, 200].map(read_child_after_pause), [Ok(vec![10]), Ok(vec![])]);
+}
+
+/// A consumer that has finished the parent sends the same request as a new one, which must get no error.
+#[test]
+#[should_panic(expected = "stated limit 501")]
+fn test_consumer_that_opens_a_child_after_two_retention_periods_skips_no_record() {
+    assert_ne!(read_child_after_pause(200), Ok(vec![]), "stated limit 501");
 }

@@ -6,6 +6,11 @@
 use crate::node::Node;
 
 impl Node {
+    /// Returns the version that the node may write.
+    pub fn get_active_format_version(&self) -> u32 {
+        self.host.get_storage().get_format_versions().active
+    }
+
     /// Raises the directory's version to `version`, if that is later.
     pub(crate) fn raise_format_version(&mut self, version: u32) {
         if self.host.get_storage_mut().raise_format_version(version) {

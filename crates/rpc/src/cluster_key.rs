@@ -84,6 +84,11 @@ impl ClusterKey {
         tag.as_ref().try_into().expect("an HMAC-SHA256 tag has 32 bytes")
     }
 
+    /// Returns a value that identifies this key, and may be published.
+    pub fn derive_fingerprint(&self) -> u64 {
+        u64::from_le_bytes(*self.derive_secret("fingerprint").first_chunk().expect("a secret has 32 bytes"))
+    }
+
     /// Returns the key of the nodes that have this key and accept unsigned requests. It differs from this key, so they
     /// cannot join nodes that require signatures.
     pub fn derive_unsigned_api_key(&self) -> Self {

@@ -3,7 +3,7 @@
 use crate::error::{ApiError, ApiResult};
 use crate::table_cache::format_table_arn;
 use coppicedb_feed::ShardCursor;
-use coppicedb_protocol::{StreamPosition, StreamSchema, Timestamp, is_valid_table_name};
+use coppicedb_protocol::{ClusterMap, MapPosition, StreamPosition, StreamSchema, Timestamp, is_valid_table_name};
 use std::fmt;
 use time::OffsetDateTime;
 
@@ -90,27 +90,56 @@ pub(super) fn parse_sequence_number(text: &str) -> ApiResult<StreamPosition> {
     position.ok_or_else(|| create_format_error("SequenceNumber", text))
 }
 
+/// What an iterator knows of the cluster's history, which a rollback of all disks replaces.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct IteratorHistory {
+    /// The controller's epoch in which the iterator was last found valid, at its first version.
+    pub epoch: MapPosition,
+    /// The last record that the iterator has returned or started after.
+    pub last_record: Option<StreamPosition>,
+}
+
+/// Returns the latest epoch of `map`, at its first version.
+pub(super) fn get_latest_epoch(map: &ClusterMap) -> MapPosition {
+    let epoch = map.epochs.find_epoch(map.version);
+    epoch.map_or_else(MapPosition::default, |(version, id)| MapPosition { version, epoch_id: Some(id) })
+}
+
 /// A `ShardIterator`. It grants nothing: each request needs the permission for the table.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct ShardIterator {
     pub stream: StreamName,
     pub shard_id: ShardId,
     pub cursor: ShardCursor,
+    /// The default is omitted from the text, which nodes of format version 9 then accept.
+    pub history: IteratorHistory,
 }
 
 impl ShardIterator {
     pub fn parse_iterator(text: &str) -> ApiResult<Self> {
         let parse_parts = || {
             let (fields, checksum) = text.rsplit_once('|')?;
-            let fields: Vec<_> = fields.splitn(7, '|').filter(|_| checksum == format_checksum(fields)).collect();
-            let [resolved, table_name, label, shard_id, position, min_unix_ms] = fields[..] else { return None };
+            let fields: Vec<_> = fields.splitn(10, '|').filter(|_| checksum == format_checksum(fields)).collect();
+            let (&[resolved, table_name, label, shard_id, position, min_unix_ms], history_fields) =
+                fields.split_first_chunk()?;
+            let history = match *history_fields {
+                [] => IteratorHistory::default(),
+                [version, epoch_id, last_record] => IteratorHistory {
+                    epoch: MapPosition {
+                        version: version.parse().ok()?,
+                        epoch_id: u64::from_str_radix(epoch_id, 16).ok(),
+                    },
+                    last_record: parse_sequence_number(last_record).ok(),
+                },
+                _ => return None,
+            };
             let cursor = ShardCursor {
                 position: parse_sequence_number(position).ok()?,
                 resolved: Timestamp(resolved.parse().ok()?),
                 min_unix_ms: min_unix_ms.parse().ok()?,
             };
             let stream = StreamName { table_name: table_name.into(), label: label.into() };
-            Some(Self { stream, shard_id: ShardId::parse_id("ShardId", shard_id).ok()?, cursor })
+            Some(Self { stream, shard_id: ShardId::parse_id("ShardId", shard_id).ok()?, cursor, history })
         };
         parse_parts().ok_or_else(|| create_format_error("ShardIterator", text))
     }
@@ -123,9 +152,14 @@ fn format_checksum(fields: &str) -> String {
 
 impl fmt::Display for ShardIterator {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { stream: StreamName { table_name, label }, shard_id, cursor } = self;
+        let Self { stream: StreamName { table_name, label }, shard_id, cursor, history } = self;
         let (resolved, position) = (cursor.resolved.0, format_sequence_number(cursor.position));
-        let fields = format!("{resolved:020}|{table_name}|{label}|{shard_id}|{position}|{}", cursor.min_unix_ms);
+        let mut fields = format!("{resolved:020}|{table_name}|{label}|{shard_id}|{position}|{}", cursor.min_unix_ms);
+        if *history != IteratorHistory::default() {
+            let epoch_id = history.epoch.epoch_id.map(|id| format!("{id:x}")).unwrap_or_default();
+            let last_record = history.last_record.map(format_sequence_number).unwrap_or_default();
+            fields += &format!("|{}|{epoch_id}|{last_record}", history.epoch.version);
+        }
         write!(formatter, "{fields}|{}", format_checksum(&fields))
     }
 }
@@ -138,7 +172,12 @@ mod tests {
     fn test_iterator_is_parsed_only_if_it_is_unchanged() {
         let cursor = ShardCursor { position: StreamPosition::MAX, resolved: Timestamp(7), min_unix_ms: 3 };
         let shard_id = ShardId { generation_unix_ms: 86_400_001, index: 1_023 };
-        let iterator = ShardIterator { stream: StreamName::new("wallets", 86_400_001), shard_id, cursor };
+        let epoch = MapPosition { version: 9, epoch_id: Some(u64::MAX) };
+        let history = IteratorHistory { epoch, last_record: Some(StreamPosition(5)) };
+        let iterator = ShardIterator { stream: StreamName::new("wallets", 86_400_001), shard_id, cursor, history };
+        let released_iterator = ShardIterator { history: IteratorHistory::default(), ..iterator.clone() };
+        assert_eq!(released_iterator.to_string().split('|').count(), 7);
+        assert_eq!(ShardIterator::parse_iterator(&released_iterator.to_string()), Ok(released_iterator));
         let text = iterator.to_string();
         let expected_start =
             "00000000000000000007|wallets|1970-01-02T00:00:00.001|shardId-00000000000086400001-000003ff|";

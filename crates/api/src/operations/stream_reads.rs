@@ -5,7 +5,10 @@ use super::decoding::{decode_input, require_parameter, require_range};
 use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_member};
 use super::page::PageBounds;
 use super::stream_catalog::Generation;
-use super::stream_names::{ShardId, ShardIterator, StreamName, format_sequence_number, parse_sequence_number};
+use super::stream_names::{
+    IteratorHistory, ShardId, ShardIterator, StreamName, format_sequence_number, get_latest_epoch,
+    parse_sequence_number,
+};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use bytes::Bytes;
@@ -20,6 +23,8 @@ use std::time::{Duration, SystemTime};
 const MAX_RECORD_COUNT: i64 = 1_000;
 /// A `Timestamp` can be this far ahead of the server's clock.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
+/// The format version from which an iterator has its [`IteratorHistory`].
+const ITERATOR_HISTORY_FORMAT_VERSION: u32 = 10;
 /// About the members of a record without its keys and images.
 const RECORD_OVERHEAD_BYTES: usize = 400;
 
@@ -119,6 +124,13 @@ fn select_generation(generations: Vec<Generation>, shard_id: ShardId) -> ApiResu
     })
 }
 
+/// The Kinesis adapter would take `TrimmedDataAccessException` or `ResourceNotFoundException` for a reason to skip ahead.
+fn create_history_error() -> ApiError {
+    ApiError::from_invalid_input(
+        "ShardIterator is from a history of the cluster that a rollback or a recovery has undone; copy the table again",
+    )
+}
+
 fn measure_record(record: &StreamRecord) -> usize {
     record.old_image.iter().chain(&record.new_image).chain([&record.keys]).map(Item::get_size_bytes).sum()
 }
@@ -183,18 +195,26 @@ impl<B: Backend> PageSource for Call<'_, B> {
 }
 
 impl<B: Backend> Call<'_, B> {
-    /// Returns the `SequenceNumber` of `input`, if the shard has issued it. Any other would skip records.
+    fn format_iterator(&self, mut iterator: ShardIterator) -> String {
+        if !self.server.backend.is_format_version_active(ITERATOR_HISTORY_FORMAT_VERSION) {
+            iterator.history = IteratorHistory::default();
+        }
+        iterator.to_string()
+    }
+
+    /// Returns the `SequenceNumber` of `input`, and whether it belongs to a record and not to a bound of the shard's range.
+    /// Any other number would skip records.
     async fn resolve_position(
         &self,
         input: &GetShardIteratorInput,
         generation: &Generation,
         reader: &ShardReader<'_, Self>,
-    ) -> ApiResult<StreamPosition> {
+    ) -> ApiResult<(StreamPosition, bool)> {
         let position = input.parse_position(generation)?;
         let is_range_bound =
             generation.get_positions().is_some_and(|(first, last)| position == first || Some(position) == last);
         if is_range_bound || reader.find_last_record(position, self).await? == position {
-            return Ok(position);
+            return Ok((position, !is_range_bound));
         }
         Err(ApiError::from_invalid_input(format!(
             "ShardId={} has no record with SequenceNumber={}; the number is from another shard, or its change was undone by a \
@@ -209,21 +229,33 @@ impl<B: Backend> Call<'_, B> {
         let stream = StreamName::parse_arn("StreamArn", &input.stream_arn)?;
         let shard_id = ShardId::parse_id("ShardId", &input.shard_id)?;
         input.check_parameters()?;
-        let generation = select_generation(self.fetch_stream(&stream).await?, shard_id)?;
+        let generations = self.fetch_stream(&stream).await?;
+        let oldest = generations[0].get_schema();
+        // The generations before the oldest one have expired, with their records up to this time.
+        let expired_unix_ms = oldest.parent_unix_ms.map(|_| oldest.generation_unix_ms);
+        let generation = select_generation(generations, shard_id)?;
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
+        let mut history =
+            IteratorHistory { epoch: get_latest_epoch(&self.server.backend.get_cluster_map()), last_record: None };
         let start = match input.shard_iterator_type {
             IteratorType::TrimHorizon => ShardStart::Oldest,
             IteratorType::Latest => ShardStart::Latest,
             IteratorType::AtSequenceNumber => {
-                ShardStart::After(StreamPosition(self.resolve_position(&input, &generation, &reader).await?.0 - 1))
+                let (position, _) = self.resolve_position(&input, &generation, &reader).await?;
+                ShardStart::After(StreamPosition(position.0 - 1))
             }
             IteratorType::AfterSequenceNumber => {
-                ShardStart::After(self.resolve_position(&input, &generation, &reader).await?)
+                let (position, is_record) = self.resolve_position(&input, &generation, &reader).await?;
+                history.last_record = is_record.then_some(position);
+                ShardStart::After(position)
             }
-            IteratorType::AtTimestamp => ShardStart::Time(input.parse_unix_ms()?),
+            IteratorType::AtTimestamp => match input.parse_unix_ms()? {
+                unix_ms if Some(unix_ms) < expired_unix_ms => return Err(StreamError::Trimmed.into()),
+                unix_ms => ShardStart::Time(unix_ms),
+            },
         };
         let cursor = reader.open_cursor(start).await?;
-        Ok(json!({ "ShardIterator": ShardIterator { stream, shard_id, cursor }.to_string() }))
+        Ok(json!({ "ShardIterator": self.format_iterator(ShardIterator { stream, shard_id, cursor, history }) }))
     }
 
     /// Asks the catalog only if the node's map lacks the shard, so that reading needs no controller.
@@ -245,9 +277,26 @@ impl<B: Backend> Call<'_, B> {
         let input: GetRecordsInput = decode_input(self.request.body)?;
         let limit = require_range("Limit", input.limit.unwrap_or(MAX_RECORD_COUNT), 1..=MAX_RECORD_COUNT)? as usize;
         let iterator = ShardIterator::parse_iterator(&input.shard_iterator)?;
+        let (map, mut history) = (self.server.backend.get_cluster_map(), iterator.history);
+        if history.epoch.version <= map.version && map.epochs.contradicts_position(history.epoch) {
+            return Err(create_history_error());
+        }
         let generation = self.find_generation(&iterator.stream, iterator.shard_id).await?;
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index };
         let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, limit, self).await?;
+        // Every rollback starts an epoch. The map can still descend from the iterator's, such as after snapshots of running
+        // nodes, or can have forgotten it.
+        if history.epoch != get_latest_epoch(&map) {
+            if let Some(last_record) = history.last_record
+                && reader.find_last_record(iterator.cursor.position, self).await? != last_record
+            {
+                return Err(create_history_error());
+            }
+            // Until `delivered` has passed the cursor, another history can add records below it.
+            if next_cursor.is_some_and(|cursor| cursor.position > iterator.cursor.position) {
+                history.epoch = get_latest_epoch(&map);
+            }
+        }
         self.server
             .admit_response(records.iter().map(|record| measure_record(record) + RECORD_OVERHEAD_BYTES).sum())
             .await?;
@@ -255,6 +304,7 @@ impl<B: Backend> Call<'_, B> {
         begin_member(output, "Records").push(b'[');
         for record in &records {
             write_record(record, generation.get_schema().view_type, region, output);
+            history.last_record = Some(record.origin.get_position());
             if output.len() - output_start >= MAX_PAGE_JSON_BYTES {
                 next_cursor =
                     Some(ShardCursor { position: record.origin.get_position(), min_unix_ms: 0, ..iterator.cursor });
@@ -263,7 +313,11 @@ impl<B: Backend> Call<'_, B> {
         }
         output.push(b']');
         if let Some(cursor) = next_cursor {
-            write_member(output, "NextShardIterator", &ShardIterator { cursor, ..iterator }.to_string());
+            write_member(
+                output,
+                "NextShardIterator",
+                &self.format_iterator(ShardIterator { cursor, history, ..iterator }),
+            );
         }
         Ok(())
     }

@@ -144,8 +144,11 @@ pub enum AdminCommand {
         /// How long a record stays in the cluster [default: unchanged, at first 10m]
         #[arg(long, env = "COPPICE_LOCAL_RETENTION", value_name = "DURATION", value_parser = humantime::parse_duration)]
         local_retention: Option<std::time::Duration>,
+        /// Let this cluster delete the expired objects, after all its nodes have moved or its cluster key has changed; never on a copy
+        #[arg(long, env = "COPPICE_TAKE_OVER")]
+        take_over: bool,
         /// Use no object store; the cluster must have no stream
-        #[arg(long, env = "COPPICE_REMOVE", conflicts_with_all = ["destination", "local_retention"])]
+        #[arg(long, env = "COPPICE_REMOVE", conflicts_with_all = ["destination", "local_retention", "take_over"])]
         remove: bool,
         #[command(flatten)]
         s3: super::backup::S3Options,
@@ -199,10 +202,11 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
             };
             AdminRequest::SetStream { table, options }
         }
-        AdminCommand::SetStreamArchive { destination, local_retention, s3, remove: _ } => {
+        AdminCommand::SetStreamArchive { destination, local_retention, take_over, s3, remove: _ } => {
             let request = crate::runtime::stream_archive::StreamArchiveRequest {
                 destination: destination.map(|url| s3.build_location(url)).transpose()?,
                 local_retention_seconds: local_retention.map(|retention| retention.as_secs()),
+                take_over,
             };
             return print_confirmation(options, &request);
         }

@@ -101,6 +101,10 @@ impl Backend for NodeBackend {
         self.get_shard().get_map()
     }
 
+    fn is_format_version_active(&self, version: u32) -> bool {
+        self.get_shard().get_format_version() >= version
+    }
+
     fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult> {
         self.execute_unless_withdrawn(request, deadline, std::future::pending())
     }

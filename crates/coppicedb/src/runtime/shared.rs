@@ -12,7 +12,7 @@ use coppicedb_node::{Node, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, PeerAddress};
 use coppicedb_rpc::InitTokenDigest;
 use coppicedb_storage::StorageEvent;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::runtime::RuntimeMetrics;
@@ -92,6 +92,7 @@ pub struct ShardState {
     checked_map: Mutex<Arc<ClusterMap>>,
     /// Counts the changes of `map`. After a rollback, a gateway's map can be replaced by another of the same version.
     map_version: AtomicU64,
+    format_version: AtomicU32,
 }
 
 impl ShardState {
@@ -125,6 +126,11 @@ impl ShardState {
         self.map_version.load(Ordering::Acquire)
     }
 
+    /// Returns the node's active format version.
+    pub fn get_format_version(&self) -> u32 {
+        self.format_version.load(Ordering::Relaxed)
+    }
+
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.map.lock().expect("a panic ends the process").clone()
     }
@@ -141,8 +147,11 @@ impl ShardState {
         *checked_map = Arc::clone(map);
     }
 
-    /// Makes the map and the overload of `node` visible to the API threads, if they have changed.
+    /// Makes the map, the format version and the overload of `node` visible to the API threads, if they have changed.
     pub fn publish_state(&self, node: &Node) {
+        if node.get_active_format_version() != self.get_format_version() {
+            self.format_version.store(node.get_active_format_version(), Ordering::Relaxed);
+        }
         self.publish_map(node.get_map());
         if node.is_overloaded() != self.is_overloaded() {
             self.is_overloaded.store(node.is_overloaded(), Ordering::Relaxed);
@@ -162,6 +171,8 @@ pub struct SharedState {
     pub has_changed_address: AtomicBool,
     /// Set if `init` needs the token of the cluster key.
     pub init_token_digest: Option<InitTokenDigest>,
+    /// See [`coppicedb_feed::ObjectClient::get_key_fingerprint`].
+    pub key_fingerprint: u64,
     /// Set if the API uses TLS.
     pub api_certificate: Option<Arc<ApiCertificate>>,
     pub slow_request_filter: Option<SlowRequestFilter>,
@@ -193,6 +204,7 @@ impl SharedState {
             directory_id,
             has_changed_address,
             init_token_digest: None,
+            key_fingerprint: 0,
             api_certificate: None,
             slow_request_filter: None,
             history: Mutex::default(),

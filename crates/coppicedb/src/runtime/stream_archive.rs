@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coppicedb_api::Backend;
 use coppicedb_backup::{Archive, BackupError, Host};
 use coppicedb_controller::{AdminError, Confirmation};
-use coppicedb_feed::{ObjectClient, format_marker_name};
+use coppicedb_feed::{ObjectClient, format_marker, format_marker_name};
 use coppicedb_object_store::ObjectArchive;
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, ClientRequest, ClientResponse, Location, StreamArchiveChange, encode,
@@ -26,6 +26,10 @@ impl ObjectClient for NodeBackend {
     fn get_instance_id(&self) -> u64 {
         let host = BackupHost(self);
         xxhash_rust::xxh3::xxh3_64(&encode(&(host.get_peer_address(), host.get_directory_id(), host.get_machine_id())))
+    }
+
+    fn get_key_fingerprint(&self) -> u64 {
+        self.get_shared_state().key_fingerprint
     }
 
     async fn put_object(&self, location: &Location, name: &str, content: Bytes) -> Result<(), String> {
@@ -53,6 +57,9 @@ impl ObjectClient for NodeBackend {
 pub struct StreamArchiveRequest {
     pub destination: Option<Location>,
     pub local_retention_seconds: Option<u64>,
+    /// Makes this cluster the one that deletes expired objects, even if it can be a copy.
+    #[serde(default)]
+    pub take_over: bool,
 }
 
 pub async fn set_stream_archive(
@@ -66,21 +73,25 @@ pub async fn set_stream_archive(
             let marker_name = format_marker_name(map.cluster_id);
             // A new key must reach the objects of the old one. A marker in an empty directory would hide that it does not.
             let is_in_use = map.feeds.has_streams() && map.feeds.archive.is_some();
-            if is_in_use {
-                backend.get_object(&location, &marker_name, None).await.map_err(|error| {
-                    AdminError::Refused(format!(
-                        "the stream archive cannot move while the cluster has a stream: {error}"
-                    ))
-                })?;
-            }
-            backend.put_object(&location, &marker_name, Bytes::new()).await.map_err(AdminError::Refused)?;
+            let read_marker = async { ObjectArchive::open(&location)?.get_object(&marker_name, None).await };
+            let marker = match read_marker.await {
+                Err(error) if is_in_use => {
+                    let message = format!("the stream archive cannot move while the cluster has a stream: {error}");
+                    return Err(AdminError::Refused(message));
+                }
+                Err(BackupError::Transient(message)) => return Err(AdminError::Refused(message)),
+                // Only `take_over` changes the ownership, because a copy of the cluster has the same destination.
+                Ok(marker) if !request.take_over => marker,
+                _ => format_marker(backend),
+            };
+            backend.put_object(&location, &marker_name, marker).await.map_err(AdminError::Refused)?;
+            let archive = map.feeds.archive.as_ref().filter(|archive| archive.location.url == location.url);
+            let existing_owner =
+                archive.filter(|_| !request.take_over).and_then(|archive| archive.owners.last().copied());
+            let owner = existing_owner.unwrap_or_else(|| backend.get_instance_id());
             let message = format!("the older records of streams move to {}", location.url);
             (
-                StreamArchiveChange::Set {
-                    location,
-                    local_retention_seconds: request.local_retention_seconds,
-                    owner: backend.get_instance_id(),
-                },
+                StreamArchiveChange::Set { location, local_retention_seconds: request.local_retention_seconds, owner },
                 message,
             )
         }

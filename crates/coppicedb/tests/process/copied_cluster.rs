@@ -224,8 +224,11 @@ fn test_copy_deletes_no_object_of_the_stream_archive_until_it_is_confirmed() {
     let delete_streams = format!("admin delete-streams items --endpoint {}", sandbox.get_url(1));
     wait_until("the stream is deleted", || sandbox.run_command(&delete_streams).status.success());
     wait_until("status warns", || run_admin("status", 1).contains("this cluster can be a copy"));
-    assert_eq!(count_objects(), 1);
     run_admin(&format!("admin set-stream-archive {archive_flags}"), 1);
+    // An owner deletes within one pass of 2 s.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert_eq!(count_objects(), 1);
+    run_admin(&format!("admin set-stream-archive {archive_flags} --take-over"), 1);
     wait_until("the object is deleted", || count_objects() == 0);
 }
 

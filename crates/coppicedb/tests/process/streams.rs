@@ -1,8 +1,10 @@
-//! The calls with which other tests use a stream.
+//! The calls with which other tests use a stream, and its consumers after a rollback.
 
-use crate::client::Client;
-use crate::harness::wait_until;
+use crate::client::{Client, send_get};
+use crate::harness::{PEER_PORT_OFFSET, Sandbox, wait_until};
+use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::{fs, process::Command};
 
 impl Client {
     pub fn describe_table(&mut self, table_name: &str) -> Value {
@@ -53,5 +55,100 @@ impl Client {
             self.call_operation("ListStreams", &json!({ "TableName": table_name })),
             Ok(json!({ "Streams": [] }))
         );
+    }
+}
+
+/// A consumer of the changes of one item.
+#[derive(Clone)]
+struct ItemConsumer {
+    /// One for each shard.
+    iterators: Vec<Value>,
+    /// The index of the item's shard, and the sequence number of its latest record.
+    checkpoint: (usize, Value),
+}
+
+impl ItemConsumer {
+    /// Changes the item, and reads until the next record.
+    fn follow_change(&mut self, client: &mut Client, revision: u32) -> Result<(), String> {
+        let item = json!({"id": {"N": "1"}, "revision": {"N": revision.to_string()}});
+        client.call_operation("PutItem", &json!({"TableName": "items", "Item": item})).unwrap();
+        let mut result = None;
+        wait_until("a shard returns a record or an error", || {
+            for (index, iterator) in self.iterators.iter_mut().enumerate() {
+                match client.call_operation("GetRecords", &json!({ "ShardIterator": iterator })) {
+                    Ok(mut page) => {
+                        *iterator = page["NextShardIterator"].take();
+                        if let Some(record) = page["Records"].as_array().unwrap().last() {
+                            self.checkpoint = (index, record["dynamodb"]["SequenceNumber"].clone());
+                            result.get_or_insert(Ok(()));
+                        }
+                    }
+                    Err(error) => result = Some(Err(error)),
+                }
+            }
+            result.is_some()
+        });
+        result.unwrap()
+    }
+}
+
+#[test]
+fn test_consumer_continues_after_a_restart_and_fails_after_a_rollback() {
+    let sandbox = Sandbox::new();
+    let start_node = || {
+        let node = sandbox.spawn_node(0, &format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET));
+        wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+        node
+    };
+    let copy_directory = |source: &str, destination: &str| {
+        let paths = [source, destination].map(|name| sandbox.get_path(name));
+        assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    };
+    let mut node = start_node();
+    sandbox.expect_success(&format!("init --endpoint {}", sandbox.get_url(0)));
+    let client = &mut Client::new(vec![sandbox.get_url(0)]);
+    client.create_table("items");
+    let arn = client.enable_stream("items");
+    let description = client.call_operation("DescribeStream", &json!({ "StreamArn": arn })).unwrap();
+    let shards = description["StreamDescription"]["Shards"].as_array().unwrap();
+    let open_shard = |client: &mut Client, index: usize, sequence_number: &Value| {
+        let input = json!({
+            "StreamArn": arn,
+            "ShardId": shards[index]["ShardId"],
+            "ShardIteratorType": "AFTER_SEQUENCE_NUMBER",
+            "SequenceNumber": sequence_number,
+        });
+        client.call_operation("GetShardIterator", &input).map(|mut response| response["ShardIterator"].take())
+    };
+    let iterators = shards.iter().enumerate().map(|(index, shard)| {
+        open_shard(client, index, &shard["SequenceNumberRange"]["StartingSequenceNumber"]).unwrap()
+    });
+    let mut consumer = ItemConsumer { iterators: iterators.collect(), checkpoint: (0, Value::Null) };
+    consumer.follow_change(client, 1).unwrap();
+
+    // The snapshot of a running node has the epoch of the later changes.
+    node.send_signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    copy_directory("node-0", "snapshot");
+    node.send_signal(Signal::CONT);
+    let consumer_at_snapshot = consumer.clone();
+    consumer.follow_change(client, 2).unwrap();
+    let consumer_in_same_epoch = consumer.clone();
+    node.signal_and_wait(Signal::KILL);
+    node = start_node();
+    consumer.follow_change(client, 3).unwrap();
+    open_shard(client, consumer.checkpoint.0, &consumer_in_same_epoch.checkpoint.1).unwrap();
+
+    node.signal_and_wait(Signal::KILL);
+    fs::remove_dir_all(sandbox.get_path("node-0")).unwrap();
+    copy_directory("snapshot", "node-0");
+    sandbox.remove_restart_markers();
+    let _node = start_node();
+    assert_eq!({ consumer_at_snapshot }.follow_change(client, 4), Ok(()));
+    for mut consumer in [consumer_in_same_epoch, consumer] {
+        let error = open_shard(client, consumer.checkpoint.0, &consumer.checkpoint.1).unwrap_err();
+        assert!(error.contains("ValidationException"), "error={error}");
+        let error = consumer.follow_change(client, 5).unwrap_err();
+        assert!(error.contains("ValidationException"), "error={error}");
     }
 }

@@ -1,8 +1,11 @@
 //! Deletes the objects of the stream archive that have expired. The first member of the controller's group does that.
 //!
-//! Invariant: only an owner of the archive deletes an object. A copy of the cluster has the same objects and no owner.
+//! Invariant: only an owner of the archive deletes an object. A copy of the cluster has the same objects, and either
+//! no owner or another cluster key than the marker names.
 
-use super::objects::{ObjectClient, format_feed_directory, format_shard_directory, parse_last_position};
+use super::objects::{
+    ObjectClient, format_feed_directory, format_marker, format_marker_name, format_shard_directory, parse_last_position,
+};
 use super::{ArchiveResult, Pass};
 use crate::host::{FeedHost, IDLE_INTERVAL};
 use crate::stream_table::{SERIES_START, StreamTable};
@@ -17,11 +20,11 @@ const LISTINGS_PER_PERIOD: u32 = 24;
 /// An owner usually confirms a new member of the controller's group within this many `IDLE_INTERVAL`s.
 const MAX_SUCCESSION_POLL_COUNT: u32 = 20;
 const NO_OWNER_MESSAGE: &str = "no expired object is deleted, because this cluster can be a copy of the one that set the \
-    archive; if it is the original, repeat `coppice admin set-stream-archive`";
+    archive; if it is the original, repeat `coppice admin set-stream-archive` with `--take-over`";
 
 /// When this node last looked for the expired objects of a generation, and the horizon at that time.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Listing {
+pub(crate) struct Listing {
     age_ms: u64,
     horizon: Timestamp,
 }
@@ -38,13 +41,26 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
         false
     }
 
-    pub(super) async fn delete_expired_objects(&self, listings: &mut BTreeMap<TableId, Listing>) -> Vec<ArchiveResult> {
+    /// Fails unless the marker names this cluster's key. A marker without a key gets it.
+    async fn check_marker_key(&self) -> ArchiveResult {
+        let (location, name) = (&self.archive.location, format_marker_name(self.map.cluster_id));
+        match self.host.get_object(location, &name, None).await? {
+            marker if marker.is_empty() => Ok(self.host.put_object(location, &name, format_marker(self.host)).await?),
+            marker if marker == format_marker(self.host) => Ok(()),
+            _ => Err(NO_OWNER_MESSAGE.to_owned().into()),
+        }
+    }
+
+    pub(crate) async fn delete_expired_objects(&self, listings: &mut BTreeMap<TableId, Listing>) -> Vec<ArchiveResult> {
         listings.retain(|&feed_id, _| self.map.feeds.get_feed(feed_id).is_some());
         if self.find_controller_rank() != Some(0) {
             return Vec::new();
         }
         if !self.wait_for_ownership().await {
             return vec![Err(NO_OWNER_MESSAGE.to_owned().into())];
+        }
+        if let Err(error) = self.check_marker_key().await {
+            return vec![Err(error)];
         }
         let mut results = Vec::new();
         for feed in self.map.feeds.iterate_feeds().filter(|feed| feed.start.sequence.is_some()) {
@@ -60,7 +76,7 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
 
     /// Deletes the objects below `directory` whose records have sequences up to `through`.
     async fn delete_objects(&self, directory: &str, through: Timestamp) -> ArchiveResult {
-        self.check_marker().await?;
+        self.check_marker_key().await?;
         let names = self.host.list_objects(&self.archive.location, directory).await?;
         let is_expired = |name: &&String| parse_last_position(name).is_some_and(|last| last.get_sequence() <= through);
         let deletions = stream::iter(names.iter().filter(is_expired))

@@ -13,6 +13,9 @@ pub trait ObjectClient {
     /// Returns a value that stays when the node restarts, and differs in a copy of its data directory.
     fn get_instance_id(&self) -> u64;
 
+    /// Returns a value that identifies the cluster key, and reveals nothing of it. It is 0 without a key.
+    fn get_key_fingerprint(&self) -> u64;
+
     /// Stores an object atomically and durably.
     fn put_object(&self, location: &Location, name: &str, content: Bytes) -> impl Future<Output = Result<(), String>>;
 
@@ -35,6 +38,11 @@ pub trait ObjectClient {
 /// location, and moves no record there.
 pub fn format_marker_name(cluster_id: u64) -> String {
     format!("streams/{cluster_id:016x}/marker")
+}
+
+/// Returns the content of the marker with which the cluster of `client` owns the objects. Release 0.2.0 stored an empty one.
+pub fn format_marker(client: &impl ObjectClient) -> Bytes {
+    format!("{:016x}\n", client.get_key_fingerprint()).into()
 }
 
 pub(crate) fn format_feed_directory(cluster_id: u64, feed_id: TableId) -> String {

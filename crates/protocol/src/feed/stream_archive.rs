@@ -21,7 +21,7 @@ pub struct StreamArchive {
     pub deleted_generations: BTreeMap<TableId, Timestamp>,
     /// Why the latest pass of some nodes has failed.
     pub errors: BTreeMap<NodeId, String>,
-    /// The instance ids of the nodes that may delete objects: those that have set the archive, and those that an owner has
+    /// The instance ids of the nodes that may delete objects: those that have set or taken over the archive, and those that an owner has
     /// confirmed. No node of a copy of the cluster has one of these ids.
     pub owners: Vec<u64>,
     /// The instance ids of members of the controller's group that wait for that confirmation.
@@ -71,7 +71,7 @@ pub enum StreamArchiveChange {
     Set {
         location: Location,
         local_retention_seconds: Option<u64>,
-        /// The instance id of the node that has received the command.
+        /// The instance id of an existing owner, or of the node that has received the command and becomes one.
         owner: u64,
     },
     Remove,

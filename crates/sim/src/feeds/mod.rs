@@ -12,7 +12,7 @@ mod write_order;
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
-use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, IndexCheck, format_marker_name};
+use coppicedb_feed::{FeedClient, FeedConfig, FeedHost, IndexCheck, format_marker, format_marker_name};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType, TableId};
 use coppicedb_protocol::{
     CatalogRequest, CatalogResponse, ClientRequest, FeedDefinition, FeedRecord, FeedSchema, IndexRecord,
@@ -126,7 +126,7 @@ impl FeedCheck {
                 None => self.simulation.sleep_for(POLL_INTERVAL).await,
             }
         };
-        self.host.objects.borrow_mut().insert(format_marker_name(cluster_id), Default::default());
+        self.host.objects.borrow_mut().insert(format_marker_name(cluster_id), format_marker(&self.host));
         let change = StreamArchiveChange::Set { location: Default::default(), local_retention_seconds: Some(1), owner };
         self.simulation.execute_catalog_call(CatalogRequest::ChangeStreamArchive(change)).await.map(drop)
     }

@@ -22,6 +22,10 @@ impl ObjectClient for SimulatedFeedHost {
         self.get_node_id().0
     }
 
+    fn get_key_fingerprint(&self) -> u64 {
+        0
+    }
+
     async fn put_object(&self, _: &Location, name: &str, content: Bytes) -> Result<(), String> {
         self.transmit_message().await?;
         let previous = self.objects.borrow_mut().insert(name.into(), content.clone());

@@ -1,0 +1,31 @@
+# After a rollback, stream consumers continue with undone changes
+
+Found by the independent test of the stated limits.
+
+## Symptom
+
+All disks returned to the snapshots of one stop, as the manual says. Consumers continued with their iterators or their sequence numbers, got no error, and ended with 60 wrong items.
+
+## Cause
+
+No node can tell such a rollback from a power loss, and a position was only a timestamp, which is valid in every history.
+
+## Fix
+
+The consumer's position is the evidence.
+
+- A sequence number must belong to a record of the shard ([614](7614-foreign-sequence-number-skips-records.md)).
+- An iterator has the controller's epoch, and fails if the map has another one at that version.
+- An iterator also has its last record. When the map's latest epoch is not the iterator's, that record must still be the shard's last one up to the cursor.
+
+The error is `ValidationException`, because the Kinesis adapter skips ahead after the two other candidates.
+
+The report proposed to require that the map descends from the iterator's. That needs the controller whenever a gateway's map lags, and every epoch of 35 days in the map, and it misses snapshots of running nodes.
+The last record needs none of those, and an unknown epoch costs a lookup and no refusal.
+
+## Test, cost and what remains
+
+`test_consumer_continues_after_a_restart_and_fails_after_a_rollback`.
+
+An iterator is about 55 bytes longer, and its first GetRecords after an election of the controller takes two more reads. Nodes of release 0.2.0 reject the longer text, so it is issued only under format version 10.
+A consumer that resumes without a stored position, or with an iterator of version 9, gets no error.
