@@ -10,6 +10,7 @@ use crate::cluster::requests::find_controller_rank;
 use crate::cluster::state::{StoredState, find_state_table};
 use crate::jobs::cleanup::run_cleanups;
 use crate::jobs::job::{JobSlot, run_job};
+use crate::jobs::lost_jobs::abandon_lost_jobs;
 use crate::workers::run_workers;
 use crate::{Host, Result};
 use futures_util::future::{Either, join, join5, select};
@@ -44,7 +45,12 @@ async fn run_coordinator<T: Default + Serialize + DeserializeOwned>(
 }
 
 async fn run_jobs(host: &impl Host, slot: JobSlot) {
-    let job = run_coordinator(host, slot.get_state_name(), async |state| Box::pin(run_job(host, slot, state)).await);
+    let job = run_coordinator(host, slot.get_state_name(), async |mut state| {
+        if slot == JobSlot::Load && !Box::pin(abandon_lost_jobs(host, &mut state)).await? {
+            return Ok(());
+        }
+        Box::pin(run_job(host, slot, state)).await
+    });
     let clean_up = async |state| Box::pin(run_cleanups(host, slot, state)).await;
     join(job, run_coordinator(host, slot.get_cleanup_state_name(), clean_up)).await;
 }

@@ -55,8 +55,19 @@ pub(crate) async fn mark_log(
     group_id: GroupId,
     archived: Option<LogPosition>,
 ) -> Result<LogMark> {
+    try_mark_log(host, epoch, group_id, archived).await?.ok_or_else(create_response_error)
+}
+
+/// Returns `None` if the group has a later `epoch`, or was told a later `archived`.
+async fn try_mark_log(
+    host: &impl Host,
+    epoch: TableId,
+    group_id: GroupId,
+    archived: Option<LogPosition>,
+) -> Result<Option<LogMark>> {
     match call_archive(host, Some(group_id), ArchiveRequest::Mark { epoch, archived }).await? {
-        Some(ArchiveResponse::Mark(mark)) => Ok(mark),
+        Some(ArchiveResponse::Mark(mark)) => Ok(Some(mark)),
+        Some(ArchiveResponse::Outdated) => Ok(None),
         _ => Err(create_response_error()),
     }
 }
@@ -231,22 +242,26 @@ impl<H: Host> Archiver<'_, H> {
         pending.drain(..published_count.max(excess_count));
     }
 
+    /// Returns no segments if the group has freed records that follow the position in `manifest`. That is so if the state
+    /// has lost its last rounds in the recovery of its group, or else if this coordinator is deposed and cannot save it.
     async fn upload_log(
         &self,
         backup: &Backup,
         manifest: &Manifest,
         group_id: GroupId,
-    ) -> Result<(LogMark, Vec<IndexedSegment>)> {
+    ) -> Result<(LogMark, Option<Vec<IndexedSegment>>)> {
         // The first manifest precedes every base, so it needs no segments. The logs may have served another chain.
         let archived = manifest.positions.get(&group_id).copied().unwrap_or_default();
         let archived = backup.manifest_name.is_some().then_some(archived);
-        let mark = mark_log(self.host, backup.epoch, group_id, archived).await?;
+        let Some(mark) = try_mark_log(self.host, backup.epoch, group_id, archived).await? else {
+            return Ok((mark_log(self.host, backup.epoch, group_id, None).await?, None));
+        };
         let Some(archived) = archived.filter(|archived| archived.logged_bytes != mark.end.logged_bytes) else {
-            return Ok((mark, Vec::new()));
+            return Ok((mark, Some(Vec::new())));
         };
         let names = backup.get_names(manifest.number);
         let task = ArchivingTask::Upload(UploadTask { names, group_id, after: archived.sequence, through: mark.end });
-        Ok((mark, run_task(self.host, &backup.destination, group_id, &task).await?))
+        Ok((mark, Some(run_task(self.host, &backup.destination, group_id, &task).await?)))
     }
 
     /// Writes the next manifest, and returns its positions. A group that fails only keeps the cut from advancing.
@@ -291,13 +306,14 @@ impl<H: Host> Archiver<'_, H> {
         let mut map_version = 0;
         for (&group_id, result) in group_ids.iter().zip(results) {
             let Ok((mark, segments)) = result.map_err(|error| failure = Some(error)) else { continue };
-            if manifest.positions.insert(group_id, mark.end).unwrap_or_default().gap_count != mark.end.gap_count {
-                tracing::warn!(%group_id, "a change log overflowed, so the backup has a gap until its next base");
+            let previous_end = manifest.positions.insert(group_id, mark.end).unwrap_or_default();
+            if previous_end.gap_count != mark.end.gap_count || segments.is_none() {
+                tracing::warn!(%group_id, "a change log lacks records, so the backup has a gap until its next base");
                 backup.has_dropped_changes = true;
                 (manifest.base, backup.base_timestamp, backup.scan) = (None, None, None);
                 self.base_scan.replace(BackgroundWork::IDLE);
             }
-            for (segment, blocks) in segments {
+            for (segment, blocks) in segments.into_iter().flatten() {
                 manifest.log_bytes += segment.size_bytes;
                 manifest.segment_blocks.insert(manifest.segments.len(), blocks);
                 manifest.segments.push(segment);

@@ -9,6 +9,7 @@ use crate::format::manifest::RestorePoint;
 use crate::jobs::dynamodb_format::write_start_marker;
 use crate::jobs::job::{Job, JobKind, JobSlot};
 use crate::jobs::loading::{NewTable, create_existence_error};
+use crate::jobs::lost_jobs::fetch_next_job_id;
 use crate::jobs::nearest_times::{Requirement, find_nearest_times};
 use crate::jobs::owners::{JobOwners, generate_temporary_directory};
 use crate::jobs::replay::ArchivedPoint;
@@ -196,7 +197,10 @@ pub(crate) async fn start_job(host: &impl Host, mut kind: JobKind, status: JobSt
         };
         return Err(BackupError::Transient(format!("{name} is running")));
     }
-    let job_id = state.value.status.job_id + 1;
+    let job_id = match slot {
+        JobSlot::Load => fetch_next_job_id(host, state.value.status.job_id).await?,
+        JobSlot::Export => state.value.status.job_id + 1,
+    };
     let tables = kind.list_new_tables(host).await?;
     for (_, table) in &tables {
         check_new_table(host, table).await?;

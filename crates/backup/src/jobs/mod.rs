@@ -8,6 +8,7 @@ pub(crate) mod indexes;
 pub(crate) mod job;
 mod lease;
 pub(crate) mod loading;
+pub(crate) mod lost_jobs;
 mod manifest_v1;
 mod nearest_times;
 mod owners;

@@ -7,7 +7,7 @@ use crate::cluster::requests::create_system_table;
 use crate::cluster::state::{StoredState, open_state_table};
 use crate::jobs::commands::check_new_table;
 use crate::jobs::job::{Job, JobKind, JobSlot};
-use crate::jobs::loading::{NewTable, build_loaded_item, delete_abandoned_tables, load_items, spread_table};
+use crate::jobs::loading::{NewTable, build_loaded_item, load_items, spread_table};
 use crate::jobs::tokens::{decode_tokens, load_tokens};
 use crate::{BackupError, Host, JobStatus, Result};
 use coppicedb_model::{Item, TableId};
@@ -159,8 +159,6 @@ pub(crate) async fn execute_step(host: &impl Host, job_id: u64, step: SalvageSte
 
 /// Waits for a change of `state`, which is that of an unfinished salvage, and ends the job if none comes.
 pub(crate) async fn wait_for_renewal(host: &impl Host, mut state: StoredState<Job>) -> Result<()> {
-    // A salvage that this one has replaced must free its space now.
-    delete_abandoned_tables(host, state.value.status.job_id - 1).await?;
     // A pause of this node does not count.
     for _ in 0..RENEWAL_TIMEOUT.as_millis() / POLL_INTERVAL.as_millis() {
         host.sleep(POLL_INTERVAL).await;

@@ -8,6 +8,7 @@ mod foreign_objects;
 mod histories;
 mod incremental_imports;
 mod jobs;
+mod lost_states;
 mod order;
 mod partial_restores;
 mod points;

@@ -41,7 +41,7 @@ impl BackupCheck {
         Ok(NewTable { name: TABLE_NAME.into(), key_schema: table.key_schema.clone(), settings: table.settings.clone() })
     }
 
-    fn has_hidden_tables(&self) -> bool {
+    pub(super) fn has_hidden_tables(&self) -> bool {
         self.simulation.get_map().is_none_or(|map| map.tables.values().any(|table| table.name.contains(":load:")))
     }
 }
