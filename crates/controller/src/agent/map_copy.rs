@@ -20,6 +20,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
 const WRITE_INTERVAL_PER_RECORD: Duration = Duration::from_millis(4);
+/// This many writes of a version that groups require can be ahead of that rate.
+const MAX_EARLY_WRITE_COUNT: u32 = 4;
 
 /// The variant is the format version.
 #[derive(Serialize, Deserialize)]
@@ -71,6 +73,10 @@ pub(super) struct MapCopy {
     /// The version and the answers of the write in progress.
     write: Option<(u64, Vec<PendingAnswer>)>,
     next_write_at: MonotonicTime,
+    /// The later of the feed version and the drop version in the latest write. A group serves under no older map than it has logged.
+    written_required_version: u64,
+    /// Each early write moves it by one interval between writes.
+    next_early_write_at: MonotonicTime,
 }
 
 impl MapCopy {
@@ -371,13 +377,22 @@ impl Agent {
         let facts = copy.collect_urgent_facts(self.config.node.id);
         let is_awaited =
             !copy.has_controller_version() || !copy.unwritten_answers.is_empty() || facts != copy.written_facts;
-        if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || now >= copy.next_write_at) {
+        let required_version = copy.versioned.get_map().feeds.version.max(copy.versioned.get_map().drop_version);
+        let is_early = required_version > copy.written_required_version && now >= copy.next_early_write_at;
+        if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || is_early || now >= copy.next_write_at)
+        {
             return;
         }
         let map = copy.versioned.build_delta(0);
+        let interval = WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
+        if is_early {
+            let unused_time = (now - copy.next_early_write_at).min(interval * MAX_EARLY_WRITE_COUNT);
+            copy.next_early_write_at = MonotonicTime(now.0 - unused_time.as_nanos() as u64) + interval;
+        }
+        copy.written_required_version = required_version;
         copy.has_unwritten_changes = false;
         copy.written_facts = facts;
-        copy.next_write_at = now + WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
+        copy.next_write_at = now + interval;
         copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
         let (removed_nodes, state) = (copy.removed_nodes.clone(), copy.state);
         let stored = match self.format_version {
