@@ -13,6 +13,7 @@ use crate::faults::inject_faults;
 use crate::feeds::FeedCheck;
 use crate::operator::POLL_INTERVAL;
 use crate::simulation::Simulation;
+use crate::upgrades::activate_latest_format;
 use crate::workloads::Workloads;
 
 /// The time within which a cluster without faults finishes a phase.
@@ -28,6 +29,9 @@ pub(crate) async fn run_scenario(simulation: Simulation) -> Result<()> {
 
 async fn run_phases(simulation: &Simulation) -> Result<()> {
     let workloads = simulation.run_phase("bootstrap", PHASE_TIMEOUT, simulation.bootstrap_cluster()).await?;
+    if simulation.profile.has_feeds {
+        simulation.run_phase("format", PHASE_TIMEOUT, activate_latest_format(simulation)).await?;
+    }
     let backup = simulation
         .profile
         .has_backup

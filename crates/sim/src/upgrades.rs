@@ -33,6 +33,8 @@ pub(crate) struct Upgrade {
     /// It applies to every machine that has no entry.
     is_installed_by_default: bool,
     is_finalization_requested: bool,
+    /// A finalization has succeeded.
+    pub is_finalized: bool,
     /// The shards that have reported the new version as durable since their last start.
     confirmed_ids: BTreeSet<NodeId>,
 }
@@ -132,14 +134,18 @@ async fn run_upgrade(simulation: &Simulation) -> Result<()> {
     simulation.run_phase("upgrade", 2 * PHASE_TIMEOUT, complete_upgrade(simulation)).await
 }
 
-/// Activates the latest format version, as `coppice init` does, unless the run upgrades. Returns whether it is active.
-pub(crate) async fn activate_latest_format(simulation: &Simulation) -> bool {
-    simulation.profile.storage.latest_format_version == NEW_VERSION && finalize_upgrade(simulation).await
+/// Tries to activate the latest format version, as `coppice init` does, unless the run upgrades.
+pub(crate) async fn activate_latest_format(simulation: &Simulation) -> Result<()> {
+    if simulation.profile.storage.latest_format_version == NEW_VERSION {
+        finalize_upgrade(simulation).await;
+    }
+    Ok(())
 }
 
 async fn finalize_upgrade(simulation: &Simulation) -> bool {
     simulation.get_world().upgrade.is_finalization_requested = true;
     let is_finalized = simulation.send_admin_request(AdminRequest::FinalizeUpgrade).await.is_some();
+    simulation.get_world().upgrade.is_finalized |= is_finalized;
     simulation.count_branch(if is_finalized { "upgrade finalized" } else { "finalization failed" });
     is_finalized
 }

@@ -6,10 +6,11 @@
 use std::{cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::{Item, Key, get_hash_prefix};
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, StreamChange, StreamRecord, StreamSettings, StreamViewType, TableRecord,
-    TableSettings, Timestamp,
+    CatalogRequest, CatalogResponse, PartitionKind, SplitLimits, StreamChange, StreamRecord, StreamSettings,
+    StreamViewType, TableRecord, TableSettings, Timestamp,
 };
 use futures::future::{try_join, try_join_all};
 
@@ -17,7 +18,6 @@ use super::consumer::Consumer;
 use super::host::SimulatedFeedHost;
 use crate::client::WriteOutcome;
 use crate::simulation::Simulation;
-use crate::upgrades::activate_latest_format;
 use crate::workloads::{ItemAddress, build_schema, get_number};
 
 const TABLE_NAME: &str = "orders";
@@ -26,6 +26,8 @@ const SORT_KEY_COUNT: u64 = 4;
 const WRITER_COUNT: usize = 2;
 /// A writer sends this many writes to one hash key, each as soon as the previous one has ended.
 const BURST_LENGTH: usize = 3;
+/// About two items, so that a hash key is split.
+const SPLIT_SIZE_BYTES: u64 = 1_500;
 
 struct SentWrite {
     started_at: Duration,
@@ -48,16 +50,18 @@ fn get_gold(image: &Option<Item>) -> i64 {
 impl<'a> OrderedWrites<'a> {
     /// Returns after the fault phase, once the stream has been checked.
     pub async fn run_traffic(simulation: &'a Simulation, host: &'a SimulatedFeedHost) -> Result<()> {
-        let is_sharded_by_hash_key = simulation.fork_rng().bool();
+        let is_sharded_by_hash_key = simulation.fork_rng().u8(..3) > 0;
         let view_type = Some(StreamViewType::NewAndOldImages);
         let stream = StreamSettings { view_type, is_sharded_by_hash_key, ..StreamSettings::default() };
-        let settings = TableSettings { stream, ..TableSettings::default() };
+        let split_limits =
+            Some(SplitLimits { size_bytes: SPLIT_SIZE_BYTES, ..simulation.profile.settings.split_limits });
+        let settings = TableSettings { stream, split_limits, ..TableSettings::default() };
         let (name, key_schema, call) = (TABLE_NAME.into(), build_schema(), simulation.create_call());
         let request = CatalogRequest::Create { name, key_schema, settings: settings.into(), created_unix_ms: 0, call };
         let CatalogResponse::Table(table) = simulation.execute_catalog_call(request).await? else {
             bail!("the table {TABLE_NAME} was not created");
         };
-        let is_hash_key_ordered = activate_latest_format(simulation).await && is_sharded_by_hash_key;
+        let is_hash_key_ordered = is_sharded_by_hash_key && simulation.get_world().upgrade.is_finalized;
         let check = Self { simulation, table, writes: RefCell::default(), is_hash_key_ordered };
         let (_, records) = try_join(check.write_and_end_stream(), check.consume_stream(host)).await?;
         check.check_records(&records)
@@ -66,7 +70,7 @@ impl<'a> OrderedWrites<'a> {
     async fn write_bursts(&self) -> Result<()> {
         let mut rng = self.simulation.fork_rng();
         while self.simulation.is_fault_phase() {
-            self.simulation.sleep_randomly(10.0..3e3).await;
+            self.simulation.sleep_randomly(10.0..1.5e3).await;
             let hash_key = rng.u64(..HASH_KEY_COUNT);
             for _ in (0..BURST_LENGTH).take_while(|_| self.simulation.is_fault_phase()) {
                 let mut addresses = vec![ItemAddress::new(self.table.id, hash_key, rng.u64(..SORT_KEY_COUNT))];
@@ -97,8 +101,24 @@ impl<'a> OrderedWrites<'a> {
         Ok(())
     }
 
+    /// Spreads the hash keys over the groups.
+    async fn migrate_leaves(&self) -> Result<()> {
+        let mut rng = self.simulation.fork_rng();
+        while self.simulation.is_fault_phase() {
+            self.simulation.sleep_randomly(200.0..1e3).await;
+            let response = self.simulation.send_admin_request(AdminRequest::Tree { table: TABLE_NAME.into() }).await;
+            let Some(AdminResponse::Tree(mut tree)) = response else { continue };
+            tree.partitions.retain(|partition| partition.kind != PartitionKind::Forwarder);
+            if let Some(partition_id) = rng.choice(&tree.partitions).map(|leaf| leaf.id) {
+                let request = AdminRequest::Migrate { table: TABLE_NAME.into(), partition_id, destination: None };
+                self.simulation.send_admin_request(request).await;
+            }
+        }
+        Ok(())
+    }
+
     async fn write_and_end_stream(&self) -> Result<()> {
-        try_join_all((0..WRITER_COUNT).map(|_| self.write_bursts())).await?;
+        try_join(try_join_all((0..WRITER_COUNT).map(|_| self.write_bursts())), self.migrate_leaves()).await?;
         self.simulation.change_stream(TABLE_NAME, StreamChange::Disable).await.map(drop)
     }
 
