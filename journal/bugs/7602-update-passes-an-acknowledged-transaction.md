@@ -26,6 +26,15 @@ The rejection with a stale item needs no change of its own. An action that share
 | Share the item as ordered puts do, and apply the commits in the order of their votes | It would keep most of the rate. But an acknowledged transaction's commit would then wait for another transaction's outcome, and so for groups that P6 does not name. |
 
 **Cost.** A hot item of a table with an index or a stream takes one transaction for each replicated round, like updates that do not commute. Other tables are not affected.
+These are single runs of 6 s with development builds, on four cores of an overloaded machine:
+
+| Workload | Before | After |
+| --- | --- | --- |
+| `hot_item.py --stream keys-only`, 2 ms round trip, 256 clients | 16,468 commits/s | **147 commits/s**, with a median of 1.8 s and no error |
+| `hot_item.py` without a stream | 19,854 commits/s | 18,164 commits/s |
+| `purlane` with 2,000 players, an index and a stream, closed loop | 4,696 item writes/s | 5,190 item writes/s |
+
+The third option above is the way to regain the first row's rate.
 
 **Left as it is.** On a table without feeds, the `ConsumedCapacity` of a plain update that shares an item is computed from the stored item, without the prepared updates.
 
