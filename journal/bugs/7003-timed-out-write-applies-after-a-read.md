@@ -35,12 +35,20 @@ The simulator used to stop judging late writes once any clock had frozen (bug 40
 | A refusal discards the sample and keeps the connection | The retry follows that response, so it needs no sample and becomes the next one. |
 | A second refusal without a sample closes the connection | A client that never retries, and writes rarely, would otherwise be refused for ever. |
 | A request with `X-Forwarded-For`, `Forwarded` or `Via` is exempt | A proxy's connection carries many clocks, and each retry can get another idle connection. The shipped configurations now add the header. |
-| One more second for each 32 KB | A slow upload must still succeed. |
+| The duration of the upload is allowed, up to one second for each 4 KB | A slow upload must still succeed. |
 
 The load test's verifier waits 6 s again, where bug 490 had raised it to 51 s. That has not yet run in an overload of separate machines.
+
+The independent test of the gateway found three faults in the first version.
+
+| Fault | Correction |
+| --- | --- |
+| The allowance was one second for each 32 KB, whatever the upload took. Slower uploads, which 0.2.0 served, were refused at every attempt, and a large write could be delayed as a whole. | Only the time between the first and the last byte is allowed, at down to 4 KB/s. |
+| The drift was added to a converted date. A lower bound must subtract it. | It is subtracted, and a connection is closed when its sample is ten minutes old, so it costs at most 0.3 s. |
+| An SDK signs a request before it connects. After a slow connect, that sample dated every later request too late. | A first request is no sample if its date is over a second behind the node's clock. A client whose clock is behind can therefore need one retry on a connection that it uses rarely. |
 
 **Cost.** A write that follows a pause of its connection has up to 2.2 s less of its deadline. The first write on a connection that was opened 6 s earlier, and the first after a client's clock steps back, need one retry. Each request parses its date once more.
 
 **What remains.** Time inside or behind an HTTP proxy, which only a signed deadline could cover. The first request of a connection without TLS, whose handshake can end as late as its data arrives. A connection whose only samples were signed long before they were sent, or whose client's clock has just jumped ahead.
 
-**Tests.** `api/tests/protocol/delayed_writes.rs`. Five of its seven tests failed before the fix, and the other two cover ordinary use.
+**Tests.** `api/tests/protocol/delayed_writes.rs`. Five of its first seven tests failed before the fix, and the other two cover ordinary use. Three more, and that of the slow upload, failed with the first version.

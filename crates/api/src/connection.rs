@@ -283,7 +283,9 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             Box::pin(sleep_until(conclusive_at)).await;
         }
 
-        let is_keep_alive = is_keep_alive && !self.response.closes_connection && !server.is_shutting_down();
+        let closes_connection =
+            self.response.closes_connection || self.stream.get_send_clock().has_outdated_sample(read_at);
+        let is_keep_alive = is_keep_alive && !closes_connection && !server.is_shutting_down();
         let message = self.response.finish_message(is_keep_alive, has_body);
         // A response that exists is sent even above the limit. It is counted so that further requests are refused.
         let mut output_reservation = Reservation::new(&server.config.buffered_bytes);

@@ -11,19 +11,21 @@
 use crate::message::Request;
 use crate::sigv4::parse_timestamp;
 use coppicedb_protocol::REQUEST_TIMEOUT;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tokio::time::Instant;
 
 /// With the deadline, it stays below [`crate::arrival::MAX_REQUEST_LIFETIME`].
 const TRANSIT_ALLOWANCE: Duration = Duration::from_millis(800);
-/// A request gets one more second for each multiple of this size.
-const MIN_UPLOAD_BYTES_PER_SECOND: usize = 32 << 10;
+/// The time that an upload takes is added to the allowance, up to one second for each multiple of this size.
+const MIN_UPLOAD_BYTES_PER_SECOND: usize = 4 << 10;
 /// A request that begins to arrive later than this after the previous output is no sample.
 const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(1);
 /// After this time any new sample replaces the previous one, so that a small step of the client's clock is forgotten.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(60);
+/// A connection is closed once its sample has this age, which bounds the drift that is subtracted from its dates.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(600);
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
-/// A client's clock can lose one part in this many, which is the most that a time service slews it.
+/// A client's clock can gain one part in this many, which is the most that a time service slews it.
 const DRIFT_DIVISOR: u32 = 2_000;
 
 /// What one connection has shown of its client's timing.
@@ -31,6 +33,8 @@ const DRIFT_DIVISOR: u32 = 2_000;
 pub(crate) struct SendClock {
     /// The client cannot have received the latest output before this time.
     output_at: Instant,
+    /// `None` once a request has arrived.
+    established_at: Option<Instant>,
     /// The sample that dates requests earliest.
     sample: Option<Sample>,
     /// A write was refused, and no sample was taken since.
@@ -48,7 +52,7 @@ impl Sample {
     /// Returns a time before which the client's clock did not show `unix_seconds`, unless that precedes the sample.
     fn convert_date(self, unix_seconds: i64) -> Option<Instant> {
         let elapsed = Duration::from_secs((unix_seconds - self.unix_seconds).try_into().ok()?);
-        self.output_at.checked_add(elapsed + elapsed / DRIFT_DIVISOR)?.checked_sub(DATE_RESOLUTION)
+        self.output_at.checked_add(elapsed - elapsed / DRIFT_DIVISOR)?.checked_sub(DATE_RESOLUTION)
     }
 }
 
@@ -65,12 +69,17 @@ pub(crate) enum DeadlineStart {
 
 impl SendClock {
     pub fn new(established_at: Instant) -> Self {
-        Self { output_at: established_at, sample: None, has_refused: false }
+        Self { output_at: established_at, established_at: Some(established_at), sample: None, has_refused: false }
     }
 
     /// Precedes a response, or the server's part of a TLS handshake.
     pub fn record_output(&mut self) {
         self.output_at = Instant::now();
+    }
+
+    /// Returns whether the connection must be closed, so that the first request of a new one becomes a sample.
+    pub fn has_outdated_sample(&self, now: Instant) -> bool {
+        self.sample.is_some_and(|sample| sample.output_at + MAX_SAMPLE_AGE < now)
     }
 
     /// Takes `request` as a sample if it can be one. `received_at` is returned for anything but a delayed write.
@@ -80,6 +89,7 @@ impl SendClock {
         first_byte_at: Instant,
         received_at: Instant,
     ) -> DeadlineStart {
+        let established_at = self.established_at.take();
         // Each connection of a proxy carries many clocks, and each retry can get another idle one.
         let Some(unix_seconds) = parse_timestamp(request.timestamp).filter(|_| !request.is_proxied) else {
             return DeadlineStart::At(received_at);
@@ -88,10 +98,14 @@ impl SendClock {
         // A request that was signed long before it was sent, as in an SDK's queue, would date the others too late.
         let is_preferred = self.sample.is_none_or(|sample| sample.output_at + SAMPLE_LIFETIME < self.output_at)
             || signed_at.is_some_and(|signed_at| signed_at + DATE_RESOLUTION > self.output_at);
-        if is_preferred && first_byte_at <= self.output_at + MAX_SAMPLE_DELAY {
-            (self.sample, self.has_refused) = (Some(Sample { output_at: self.output_at, unix_seconds }), false);
+        // An SDK signs a connection's first request before it connects, which can have taken any time.
+        let may_precede_connect = established_at.is_some() && is_behind_local_clock(unix_seconds);
+        if is_preferred && !may_precede_connect && first_byte_at <= self.output_at + MAX_SAMPLE_DELAY {
+            let output_at = established_at.unwrap_or(self.output_at);
+            (self.sample, self.has_refused) = (Some(Sample { output_at, unix_seconds }), false);
         }
-        let upload_allowance = Duration::from_secs((request.size_bytes / MIN_UPLOAD_BYTES_PER_SECOND) as u64);
+        let max_upload_duration = Duration::from_secs((request.size_bytes / MIN_UPLOAD_BYTES_PER_SECOND) as u64);
+        let upload_allowance = received_at.saturating_duration_since(first_byte_at).min(max_upload_duration);
         let sent_at = signed_at.map_or(self.output_at, |signed_at| signed_at.max(self.output_at));
         let started_at = sent_at + TRANSIT_ALLOWANCE + upload_allowance;
         if started_at >= received_at || !request.is_mutation() {
@@ -104,4 +118,9 @@ impl SendClock {
         self.sample = None;
         DeadlineStart::Expired { closes_connection: std::mem::replace(&mut self.has_refused, true) }
     }
+}
+
+fn is_behind_local_clock(unix_seconds: i64) -> bool {
+    let local_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    u64::try_from(unix_seconds).is_ok_and(|seconds| seconds + DATE_RESOLUTION.as_secs() < local_time.as_secs())
 }

@@ -1,25 +1,31 @@
 //! A write that the network has delayed is refused, and one that is only preceded by a pause of its client is not.
 
 use crate::client::{Connection, Fixture, TABLE, build_key, encode_request, format_sdk_headers, run_test};
+use coppicedb_api::{AccessKey, Signer};
 use serde_json::json;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep};
 
 struct Client {
     connection: Connection,
-    /// Its clock shows 12:10:00 at this time.
-    clock_origin: Instant,
+    /// A time, and what the client's clock showed then.
+    clock_origin: (Instant, SystemTime),
     extra_headers: &'static str,
 }
 
 impl Client {
     fn new(fixture: &Fixture) -> Self {
-        Self { connection: fixture.open_connection(), clock_origin: Instant::now(), extra_headers: "" }
+        Self {
+            connection: fixture.open_connection(),
+            clock_origin: (Instant::now(), SystemTime::now()),
+            extra_headers: "",
+        }
     }
 
     fn encode_put(&self, attempt: u32, padding_bytes: usize) -> Vec<u8> {
-        let seconds = 600 + Instant::now().duration_since(self.clock_origin).as_secs();
-        let date = format!("x-amz-date: 20270110T12{:02}{:02}Z\r\n", seconds / 60, seconds % 60);
+        let mut signer = Signer::new(AccessKey { id: "id".into(), secret: "secret".into() }, "us-east-1");
+        let signed_at = self.clock_origin.1 + self.clock_origin.0.elapsed();
+        let date = format!("x-amz-date: {}\r\n", signer.sign_request("POST", "/", &[], b"", signed_at).timestamp);
         let mut item = build_key("a", 1);
         item["padding"] = json!({ "S": "x".repeat(padding_bytes) });
         let headers = format!("{date}{}{}", format_sdk_headers("id", attempt), self.extra_headers);
@@ -82,8 +88,8 @@ fn test_write_after_a_pause_of_its_client_keeps_most_of_its_deadline() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
         let mut client = Client::new(&fixture);
-        assert_eq!(client.send_put(1, 0, 0).await, 200);
-        fixture.latency.set(Duration::from_millis(3_700));
+        assert_eq!([client.send_put(1, 0, 0).await, client.send_put(1, 0, 0).await], [200; 2]);
+        fixture.latency.set(Duration::from_millis(3_500));
         for idle_seconds in [2, 7, 290] {
             assert_eq!(client.send_put(1, idle_seconds, 0).await, 200, "idle_seconds={idle_seconds}");
         }
@@ -97,7 +103,7 @@ fn test_clock_that_steps_back_or_an_unused_connection_costs_one_retry() {
         let mut client = Client::new(&fixture);
         for clock_step in [Duration::ZERO, Duration::from_secs(15)] {
             sleep(Duration::from_secs(15)).await;
-            client.clock_origin += clock_step;
+            client.clock_origin.1 -= clock_step;
             let statuses = [client.send_put(1, 0, 0).await, client.send_put(2, 0, 0).await];
             assert_eq!((statuses, client.send_put(1, 30, 0).await), ([400, 200], 200));
         }
@@ -128,7 +134,7 @@ fn test_read_a_slow_upload_and_a_request_of_a_proxy_are_served() {
         client.connection.send_bytes(encode_request("GetItem", "x-amz-date: 20270110T120000Z\r\n", input)).await;
         assert_eq!(client.connection.read_response().await.unwrap().status, 200);
 
-        for part in client.encode_put(1, 390_000).chunks(40_000) {
+        for part in client.encode_put(1, 60_000).chunks(5_000) {
             sleep(Duration::from_secs(1)).await;
             client.connection.send_bytes(part).await;
         }
@@ -137,5 +143,42 @@ fn test_read_a_slow_upload_and_a_request_of_a_proxy_are_served() {
         for extra_headers in ["Via: 1.1 haproxy\r\n", "X-Forwarded-For: 127.0.0.2\r\n", "Forwarded: for=_a\r\n"] {
             assert_eq!(Client { extra_headers, ..Client::new(&fixture) }.send_put(1, 10, 0).await, 200);
         }
+    });
+}
+
+#[test]
+fn test_large_write_that_is_delayed_as_a_whole_is_refused() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        let request = client.encode_put(1, 60_000);
+        sleep(Duration::from_millis(6_500)).await;
+        client.connection.send_bytes(request).await;
+        assert_eq!(client.connection.read_response().await.unwrap().status, 400);
+    });
+}
+
+#[test]
+fn test_request_that_was_signed_before_a_slow_connect_hides_no_later_delay() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        client.clock_origin.1 -= Duration::from_secs(8);
+        assert_eq!(client.send_put(1, 0, 0).await, 200);
+        client.clock_origin.1 += Duration::from_secs(8);
+        assert_eq!(client.send_put(1, 10, 11).await, 400);
+    });
+}
+
+#[test]
+fn test_connection_without_a_recent_sample_is_closed_and_refuses_no_write() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client::new(&fixture);
+        for idle_seconds in [0, 0, 250, 250, 250] {
+            assert_eq!(client.send_put(1, idle_seconds, 0).await, 200);
+        }
+        let closed_at = Instant::now();
+        assert!(client.connection.read_response().await.is_none() && closed_at.elapsed() < Duration::from_secs(5));
     });
 }
