@@ -100,13 +100,20 @@ impl ShardBudget {
     }
 
     /// Returns whether a leader may execute the batch write `request`. It must not if its own store or that of one of
-    /// its group's `member_ids` is near the backlog at which the foreground's writes would wait.
-    pub fn admit_batch_write(&mut self, request: &GroupRequest, member_ids: &[NodeId], now: MonotonicTime) -> bool {
+    /// its group's `member_ids` is near the backlog at which the foreground's writes would wait. While its
+    /// group `is_paused` for a follower, batch writes have their minimum rate.
+    pub fn admit_batch_write(
+        &mut self,
+        request: &GroupRequest,
+        member_ids: &[NodeId],
+        is_paused: bool,
+        now: MonotonicTime,
+    ) -> bool {
         let has_backlogged_member = self.backlogged_peer_ids.iter().any(|node_id| member_ids.contains(node_id));
         if has_backlogged_member && self.budget.is_foreground_active(now.into()) {
             return false;
         }
-        if self.budget.should_shed_writes(now.into()) {
+        if is_paused || self.budget.should_shed_writes(now.into()) {
             if now < self.next_batch_write_at {
                 return false;
             }

@@ -94,11 +94,11 @@ impl GroupContext<'_> {
         }
         let is_in_batch = matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch);
         let get_members = || self.map.groups.get(&group_id).map_or(&[][..], |group| &group.members);
-        let is_shed = is_in_batch && !self.peers.budget.admit_batch_write(request, get_members(), self.now);
         let is_paused = is_in_batch && self.host.should_pause_bulk_writes(group_id);
-        let limit = if is_shed || is_paused || self.host.get_storage().get_health().is_backlogged {
+        let is_shed = is_in_batch && !self.peers.budget.admit_batch_write(request, get_members(), is_paused, self.now);
+        let limit = if (is_shed && !is_paused) || self.host.get_storage().get_health().is_backlogged {
             Limit::StorageBacklog
-        } else if self.host.is_backlogged(group_id) {
+        } else if is_shed || self.host.is_backlogged(group_id) {
             Limit::ReplicationBacklog
         } else {
             return None;

@@ -172,3 +172,34 @@ fn test_batch_writes_keep_a_minimum_rate_while_their_leader_stays_near_its_backl
     }
     assert!((10..=20).contains(&written_count), "written_count={written_count}");
 }
+
+#[test]
+fn test_small_batch_writes_succeed_while_a_follower_catches_up() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 842, |_, config| {
+        (config.replica.lag_step_bytes, config.replica.max_batch_bytes) = (50_000, 50_000);
+    });
+    let table = Table::create_table(&mut cluster);
+    let group_id = table.0.root_group_id;
+    let leader = cluster.find_leader(group_id);
+    for id in 0..2 * ITEM_COUNT {
+        if id == ITEM_COUNT {
+            cluster.crash_node((leader + 1) % 3);
+        }
+        let request = create_large_write(&mut cluster, &table, id, false);
+        cluster.execute_request(leader, request).unwrap();
+        cluster.advance_time(Duration::from_millis(200));
+    }
+    cluster.link_bytes_per_second = 200_000.0;
+    cluster.start_node((leader + 1) % 3);
+    let mut paused_count = 0;
+    for _ in 0..20 {
+        cluster.advance_time(Duration::from_millis(200));
+        paused_count += usize::from(cluster.get_node(leader).get_replica_host().should_pause_bulk_writes(group_id));
+        let call = CallIdentity { is_in_batch: true, ..CallIdentity::new(cluster.allocate_id().into(), 1) };
+        let token = cluster.submit_request(leader, ClientRequest::Write(table.create_write(0, 0), call));
+        cluster.advance_time(Duration::from_millis(100));
+        let result = cluster.take_response(token);
+        assert!(matches!(result, Some(Ok(_))), "result={result:?}");
+    }
+    assert!(paused_count > 0);
+}
