@@ -63,7 +63,7 @@ impl LogEntry {
     }
 }
 
-fn is_configuration(entry: &Entry) -> bool {
+pub(crate) fn is_configuration(entry: &Entry) -> bool {
     entry.entry_type == EntryType::EntryConfChangeV2
 }
 

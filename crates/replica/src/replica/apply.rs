@@ -14,6 +14,9 @@ impl Replica {
         let apply_limit = self.repair_receiver.get_apply_limit(raft_log.applied);
         let indexes = raft_log.applied + 1..=raft_log.committed.min(raft_log.persisted).min(apply_limit);
         for index in indexes.clone() {
+            if self.suspend_at_foreign_entry(context, index) {
+                return;
+            }
             self.core.raft.commit_apply(index);
             if let Some(effects) = self.leadership.as_mut().and_then(|leadership| leadership.overlay.take_batch(index))
             {

@@ -3,11 +3,14 @@
 //! An exchange is that crate's joint configuration, in which the outgoing voter is to become a learner. It therefore
 //! keeps its progress whichever way the exchange ends.
 
+use coppicedb_protocol::LogIndex;
 use raft::Changer;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 
-use super::Core;
+use super::{Core, Replica};
+use crate::context::Context;
 use crate::identity::{Configuration, Exchange, ReplicaId};
+use crate::log::{Payload, is_configuration};
 
 const INVALID_CHANGE_MESSAGE: &str = "a configuration entry changes one member, and may start or end an exchange";
 
@@ -37,18 +40,45 @@ impl Configuration {
     }
 }
 
+impl Replica {
+    /// Returns whether the entry at `index` holds a configuration that cannot follow the applied one, and then keeps the
+    /// replica silent. A rollback of several disks has then given its log the entries of two histories.
+    pub(super) fn suspend_at_foreign_entry(&mut self, context: &mut Context, index: LogIndex) -> bool {
+        let entry = Some(self.core.get_log().get_entry(index)).filter(|entry| is_configuration(entry));
+        let Some(Payload::Configuration(configuration)) = entry.and_then(Payload::from_entry) else { return false };
+        let is_foreign = !self.core.is_successor(&configuration);
+        if is_foreign && !self.is_suspended() {
+            tracing::error!(
+                group_id = %self.core.group_id,
+                index,
+                "the replica is stopped, because its log mixes two histories; empty this node's data directory"
+            );
+            self.suspend_replica(context);
+        }
+        is_foreign
+    }
+}
+
 impl Core {
+    fn list_changed_members(&self, configuration: &Configuration) -> Vec<ReplicaId> {
+        let previous = self.get_configuration();
+        let former_ids = previous.iterate_members().filter(|&id| !configuration.contains(id));
+        let ids = configuration.iterate_members().chain(former_ids);
+        ids.filter(|&id| previous.get_membership(id) != configuration.get_membership(id)).collect()
+    }
+
+    fn is_successor(&self, configuration: &Configuration) -> bool {
+        self.list_changed_members(configuration).len() <= 1 || configuration.voters == [self.id]
+    }
+
     /// Switches to `configuration`, which is a successor of the current one, or the sole voter of a recovery.
     pub(super) fn switch_configuration(&mut self, configuration: Configuration) {
         if let Some(exchange) = self.get_configuration().exchange {
             self.end_exchange(exchange).expect(INVALID_CHANGE_MESSAGE);
         }
-        let previous = self.get_configuration();
-        let former_ids = previous.iterate_members().filter(|&id| !configuration.contains(id));
-        let mut changed_ids: Vec<_> = configuration.iterate_members().chain(former_ids).collect();
-        changed_ids.retain(|&id| previous.get_membership(id) != configuration.get_membership(id));
+        assert!(self.is_successor(&configuration), "{INVALID_CHANGE_MESSAGE}");
+        let mut changed_ids = self.list_changed_members(&configuration);
         let changed_id = changed_ids.pop();
-        assert!(changed_ids.is_empty() || configuration.voters == [self.id], "{INVALID_CHANGE_MESSAGE}");
         for id in changed_ids {
             self.change_member(configuration.get_membership(id), id).expect(INVALID_CHANGE_MESSAGE);
         }

@@ -27,7 +27,7 @@ const SOLE_VOTER_TIMEOUT_COUNT: u32 = 2;
 enum Evidence {
     /// Nothing, so every member must report.
     Unknown,
-    /// This process has issued a resume token, so only a later one can end the rejoin.
+    /// This process has issued a resume token or found a mixed log, so only a later one can end the rejoin.
     TokenIssued,
     /// Every holder has spent its resume token, so the replica has forgotten nothing.
     TokenSpent,
@@ -108,6 +108,10 @@ impl Replica {
         self.abandon_leadership(context);
         self.begin_rejoin(context);
         self.rejoin = Some(Rejoin { evidence: Evidence::TokenIssued, ..Rejoin::new(context) });
+    }
+
+    pub(super) fn is_suspended(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| matches!(rejoin.evidence, Evidence::TokenIssued))
     }
 
     pub(super) fn handle_spent_token(&mut self, holder: NodeId, nonce: u64) {

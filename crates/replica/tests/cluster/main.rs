@@ -6,6 +6,7 @@ mod disk_proofs;
 mod file_copies;
 mod harness;
 mod member_health;
+mod mixed_logs;
 mod random_faults;
 mod rejoin;
 mod repair;
