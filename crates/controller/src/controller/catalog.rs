@@ -14,12 +14,16 @@ use coppicedb_model::{KeyAttribute, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     BACKUP_TABLE_NAME, CallRecords, CatalogRequest, CatalogResponse, DISABLING_DELAY, GroupError, GroupId, IndexRecord,
     JOB_TABLE_NAME, LEDGER_TABLE_NAME, LeaderContext, MAX_TAG_COUNT, MonotonicTime, NodeId, RETRY_RECORD_LIFETIME,
-    RequestId, TableChange, TableKind, TableRecord, TableSettings, TryStatus, get_encoded_bytes, is_valid_table_name,
+    RequestId, StreamChange, TableChange, TableKind, TableRecord, TableSettings, TryStatus, get_encoded_bytes,
+    is_valid_table_name,
 };
 use std::{ops::Bound, sync::Arc};
 
 /// Every node holds the whole catalog.
 const MAX_TABLE_COUNT: usize = 10_000;
+/// A feed that replaces another may exceed the limits on tables and generations by this factor. The old one counts until
+/// it is deleted, and a recovery must replace all feeds at once.
+const REPLACEMENT_LIMIT_FACTOR: usize = 2;
 /// A node can receive the whole catalog in one message.
 const MAX_CATALOG_BYTES: usize = 24 << 20;
 /// A longer refusal is truncated, because it is logged and can quote its request.
@@ -221,18 +225,26 @@ impl Controller {
             - [BACKUP_TABLE_NAME, JOB_TABLE_NAME].iter().filter(|name| table_ids.contains_key(**name)).count()
     }
 
-    pub(super) fn check_table_count(&self, new_table_count: usize) -> Result<(), CatalogResponse> {
-        if new_table_count == 0 || self.count_limited_tables() + new_table_count <= MAX_TABLE_COUNT {
+    pub(super) fn check_table_count(&self, new_table_count: usize, limit_factor: usize) -> Result<(), CatalogResponse> {
+        if new_table_count == 0 || self.count_limited_tables() + new_table_count <= limit_factor * MAX_TABLE_COUNT {
             return Ok(());
         }
         Err(CatalogResponse::Invalid(format!("the cluster has reached its limit of {MAX_TABLE_COUNT} tables")))
     }
 
     /// Checks the limits for `other_count` new tables, and for the feeds that the settings of `table` ask for.
-    fn check_new_tables(&self, table: &TableRecord, other_count: usize) -> Result<(), CatalogResponse> {
+    fn check_new_tables(
+        &self,
+        table: &TableRecord,
+        other_count: usize,
+        limit_factor: usize,
+    ) -> Result<(), CatalogResponse> {
         let index_count = table.settings.indexes.iter().filter(|index| index.feed_id == IndexRecord::NO_FEED).count();
-        self.check_generation_count(table)?;
-        self.check_table_count(other_count + index_count + usize::from(table.settings.stream.needs_feed()))
+        self.check_generation_count(table, limit_factor)?;
+        self.check_table_count(
+            other_count + index_count + usize::from(table.settings.stream.needs_feed()),
+            limit_factor,
+        )
     }
 
     fn check_catalog_growth(&self, growth_bytes: usize) -> Result<(), CatalogResponse> {
@@ -259,7 +271,7 @@ impl Controller {
         if self.find_table(&table.name).is_some() || self.find_reserved_table(&table.name).is_some() {
             return CatalogResponse::InUse;
         }
-        match self.check_new_tables(&table, 1) {
+        match self.check_new_tables(&table, 1, 1) {
             Err(refusal) if !table.get_kind().is_backup_state() => refusal,
             _ => self.write_table_if_it_fits(context, table),
         }
@@ -297,12 +309,16 @@ impl Controller {
         if changes.iter().any(|change| matches!(change, TableChange::SetTimeToLive { is_enabled: false, .. })) {
             self.expiry_disabled_at = context.now;
         }
+        let is_replacement = |change: &TableChange| {
+            matches!(change, TableChange::RebuildIndexes(_) | TableChange::ChangeStream(StreamChange::Replace))
+        };
+        let limit_factor = if changes.iter().all(is_replacement) { REPLACEMENT_LIMIT_FACTOR } else { 1 };
         let mut table = (*table).clone();
         let result = changes.into_iter().try_for_each(|change| table.settings.apply_change(change));
         if let Err(message) = result.and_then(|()| table.validate_indexes()) {
             return CatalogResponse::Invalid(message);
         }
-        if let Err(refusal) = self.check_new_tables(&table, 0) {
+        if let Err(refusal) = self.check_new_tables(&table, 0, limit_factor) {
             return refusal;
         }
         match table.settings.tags.len() {

@@ -58,8 +58,12 @@ impl Controller {
         feeds.filter(|feed| feed.get_stream().is_some_and(is_listed)).cloned().collect()
     }
 
-    /// Checks that `table` can get the stream that its settings ask for.
-    pub(super) fn check_generation_count(&self, table: &TableRecord) -> Result<(), CatalogResponse> {
+    /// Checks that `table` can get the stream that its settings ask for, under `limit_factor` times the usual limit.
+    pub(super) fn check_generation_count(
+        &self,
+        table: &TableRecord,
+        limit_factor: usize,
+    ) -> Result<(), CatalogResponse> {
         if !table.settings.stream.needs_feed() {
             return Ok(());
         }
@@ -72,7 +76,7 @@ impl Controller {
                 table.name
             )));
         }
-        if self.list_generations(Some(&table.name)).len() < MAX_GENERATION_COUNT {
+        if self.list_generations(Some(&table.name)).len() < limit_factor * MAX_GENERATION_COUNT {
             return Ok(());
         }
         Err(CatalogResponse::Invalid(format!(
@@ -149,7 +153,7 @@ impl Controller {
             let load = loads.get(&feed.id).copied().unwrap_or(StreamLoad { feed_id: feed.id, ..StreamLoad::default() });
             let is_due = self.shard_loads.record_load(context.now, load, parent.shard_count)
                 || parent.shard_count < source.settings.stream.min_shard_count;
-            if !is_due || parent.shard_count == MAX_STREAM_SHARD_COUNT || self.check_table_count(1).is_err() {
+            if !is_due || parent.shard_count == MAX_STREAM_SHARD_COUNT || self.check_table_count(1, 1).is_err() {
                 continue;
             }
             let child = StreamSchema {

@@ -176,3 +176,21 @@ fn test_table_gets_no_further_stream_while_three_are_still_ending() {
     let response = change_table(&mut cluster, 400, enable());
     assert!(matches!(&response, CatalogResponse::Invalid(message) if message.contains("DISABLING")), "{response:?}");
 }
+
+#[test]
+fn test_stream_is_replaced_although_the_catalog_is_full() {
+    let mut cluster = Cluster::bootstrap_nodes(1, 1);
+    create_table(&mut cluster, "inventory");
+    let enable = TableChange::ChangeStream(StreamChange::Enable(StreamViewType::NewAndOldImages));
+    change_table(&mut cluster, 200, enable.clone());
+    let mut requests = (1_000..).map(|call_id| build_create_request(&format!("t{call_id}"), call_id));
+    while matches!(cluster.run_catalog(0, requests.next().unwrap()).unwrap(), CatalogResponse::Table(_)) {}
+    let response = change_table(&mut cluster, 201, TableChange::ChangeStream(StreamChange::Replace));
+    assert!(matches!(response, CatalogResponse::Table(_)), "response={response:?}");
+    change_table(&mut cluster, 202, TableChange::ChangeStream(StreamChange::Disable));
+    let response = change_table(&mut cluster, 203, enable);
+    assert!(
+        matches!(&response, CatalogResponse::Invalid(text) if text.contains("10000 tables")),
+        "response={response:?}"
+    );
+}
