@@ -21,6 +21,7 @@
 - The survey forwards its node's removals to the nodes that have missed them.
 
 **Tests.** `test_recovery_through_either_node_starts_from_the_replacement_and_not_from_the_replaced_node`, `test_replaced_node_that_has_finished_its_rejoin_takes_the_map_of_its_replacement` and `test_recovery_is_refused_while_an_unknown_node_makes_contact`.
+In the simulator, `test_recovery_beside_a_replaced_machine_keeps_the_writes_of_its_replacement` runs the case under load, with gateways and with reboots during the commands.
 
 **Failed attempts.** The first version refused for any unknown contact. Then 21 of 55 simulated recoveries never ended, because emptied nodes had taken the survivor's own map and could not register. A node has a replica only once its map lists it, so only a newer map matters.
 

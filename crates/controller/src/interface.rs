@@ -90,6 +90,11 @@ pub trait LocalNode {
     /// Returns all the node's replicas. Called only for admin requests.
     fn list_replicas(&self) -> Vec<HostedReplica>;
 
+    /// Returns whether the group can be recovered from the node's replica, without the keys that it has lost.
+    fn can_recover_damaged_replica(&self, _group_id: GroupId) -> bool {
+        false
+    }
+
     /// Returns the nodes that the node's replicas have as members of their groups.
     fn list_replica_peers(&self) -> BTreeSet<NodeId>;
 
@@ -99,6 +104,9 @@ pub trait LocalNode {
     /// Returns the space of the data disk.
     fn get_disk_space(&self) -> DiskSpace;
 }
+
+/// From this format version on, a group can be recovered from a replica that has lost items.
+pub const DAMAGED_SURVIVOR_FORMAT_VERSION: u32 = 10;
 
 /// Something that an agent asks its node to do. The node executes outputs in order.
 #[derive(Debug)]

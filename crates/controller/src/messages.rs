@@ -223,6 +223,8 @@ pub(crate) enum Query {
     TrustDisk { process_nonce: u64 },
     /// Restarts the group from the receiver's replica, if its log still ends there. Answered by `Description`.
     RecoverGroup { group_id: GroupId, last_position: (Term, LogIndex) },
+    /// Answered by `Survivors`. It is sent from [`crate::DAMAGED_SURVIVOR_FORMAT_VERSION`] on.
+    DescribeSurvivors,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -241,6 +243,11 @@ pub(crate) enum Answer {
     Clock {
         machine: String,
         reading: crate::agent::ClockReading,
+    },
+    Survivors {
+        description: NodeDescription,
+        /// The groups that can be recovered from the node's replicas although those have lost keys.
+        recoverable_group_ids: Vec<GroupId>,
     },
 }
 

@@ -6,11 +6,14 @@ use crate::groups::{LedGroups, apply_placement};
 use crate::message::Message;
 use crate::node::Node;
 use crate::stalls::StallMonitor;
-use coppicedb_controller::{Agent, AgentOutput, DiskSpace, HostedReplica, LedGroup, LocalNode, encode_catalog_request};
+use coppicedb_controller::{
+    Agent, AgentOutput, DAMAGED_SURVIVOR_FORMAT_VERSION, DiskSpace, HostedReplica, LedGroup, LocalNode,
+    encode_catalog_request,
+};
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, CallIdentity, CatalogRequest, CatalogResponse, ClientError, ClientRequest, ClientResponse,
-    ClientResult, ClusterMap, DecodeError, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeId, decode,
-    encode,
+    ClientResult, ClusterMap, DecodeError, Effect, GroupError, GroupId, GroupResult, Limit, MonotonicTime, NodeId,
+    decode, encode,
 };
 use coppicedb_replica::{GroupStatus, ReplicaHost};
 use std::{collections::BTreeSet, sync::Arc};
@@ -18,6 +21,20 @@ use std::{collections::BTreeSet, sync::Arc};
 /// The node record under which the agent's state is stored.
 pub(crate) const AGENT_RECORD_KEY: &str = "agent";
 const JOIN_RECORD_KEY: &str = "join";
+
+/// Returns `None` if the local replica has lost keys without which its group cannot be recovered.
+fn build_recovery_effects(
+    host: &ReplicaHost,
+    group_id: GroupId,
+    controller_effect: Option<Effect>,
+) -> Option<Vec<Effect>> {
+    let lost_ranges = host.list_lost_ranges(group_id);
+    if group_id == GroupId::CONTROLLER {
+        return lost_ranges.is_empty().then(|| Vec::from_iter(controller_effect));
+    }
+    let can_delete_items = host.get_storage().get_format_versions().active >= DAMAGED_SURVIVOR_FORMAT_VERSION;
+    (lost_ranges.is_empty() || can_delete_items).then(|| coppicedb_partition::build_recovery_effects(lost_ranges))?
+}
 
 struct LocalView<'a> {
     host: &'a ReplicaHost,
@@ -51,6 +68,10 @@ impl LocalNode for LocalView<'_> {
             })
         };
         self.host.list_groups().into_iter().filter_map(describe_replica).collect()
+    }
+
+    fn can_recover_damaged_replica(&self, group_id: GroupId) -> bool {
+        build_recovery_effects(self.host, group_id, None).is_some()
     }
 
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
@@ -122,8 +143,9 @@ impl Node {
                 AgentOutput::RaiseFormatVersion(version) => self.raise_format_version(version),
                 AgentOutput::TrustDisk => drop(self.host.trust_disk()),
                 AgentOutput::RecoverGroup { group_id, last_position, controller_effect } => {
-                    let effect = controller_effect.unwrap_or_else(coppicedb_partition::build_recovery_effect);
-                    self.host.recover_group(group_id, last_position, vec![effect]);
+                    if let Some(effects) = build_recovery_effects(&self.host, group_id, controller_effect) {
+                        self.host.recover_group(group_id, last_position, effects);
+                    }
                 }
                 AgentOutput::AdminResponse { request_id: TIME_REQUEST_TOKEN, result } => {
                     self.handle_expiry_time(result)

@@ -42,6 +42,7 @@ pub(crate) enum RecordKind {
     IntentClock = 8,
     IntentClockEpoch = 9,
     ArchiveTime = 10,
+    DamagedRanges = 14,
     Recovery = 15,
     ChangeLog = 16,
     WriteDate = 17,

@@ -32,7 +32,7 @@ pub use expiry::{ExpiryDemand, ExpiryPermit};
 pub use layout::{INTENT_LOG as INTENT_LOG_COLUMN, ITEMS as ITEM_COLUMN, STAGED_ITEMS as STAGED_ITEM_COLUMN};
 pub use leader::PartitionLeader;
 pub use loader::{LoadProgress, PartitionLoader};
-pub use migration::{RangeCopy, build_recovery_effect, list_stored_ranges};
+pub use migration::{RangeCopy, build_recovery_effects, list_stored_ranges};
 pub use retention::RecordIndexSize;
 pub use salvage::{
     CommittedPrepares, ResolvedIntents, SalvagedGroup, TokenVerdicts, UndecidedTransaction, list_stored_tokens,

@@ -11,7 +11,7 @@ pub struct SurvivorStatus {
     pub last_position: (Term, LogIndex),
     /// The nodes of its current and pending configurations.
     pub member_nodes: Vec<NodeId>,
-    /// The voters on nodes that are not removed are no quorum.
+    /// The voters on nodes that are not removed are no quorum, or it is the last member and has lost keys.
     pub lacks_quorum: bool,
     /// It still waits for the reports of other members.
     pub is_rejoining: bool,
@@ -37,7 +37,8 @@ pub enum RecoveryProgress {
 pub struct LossReport {
     /// The keys that the group owned afterwards.
     pub owned_ranges: Vec<KeyRange>,
-    /// Those of them that migrated to the group without reaching the survivor. Any of their items can be missing.
+    /// Those of them that migrated to the group without reaching the survivor, or were damaged there. Any of their items
+    /// can be missing.
     pub emptied_ranges: Vec<KeyRange>,
     /// The known keys of each transaction that was in progress and involves the group.
     pub transactions: Vec<Vec<Key>>,

@@ -63,7 +63,8 @@ impl LostRanges {
     }
 }
 
-/// Applies `effects`, and adds both keys of each move of an unknown value to `lost_ranges`. No other effect reads.
+/// Applies `effects`, and adds both keys of each move of an unknown value to `lost_ranges`. No other effect reads. A
+/// deleted range is no longer lost. The deletion of one key does not suffice, because it can leave no tombstone.
 pub(crate) fn apply_effects(
     storage: &mut Storage,
     store_id: StoreId,
@@ -77,7 +78,9 @@ pub(crate) fn apply_effects(
         return;
     }
     for effect in effects {
-        if let Effect::Move { source_column, source_key, column, key } = effect
+        if let Effect::DeleteRange { column, range } = effect {
+            lost_ranges.remove_range(*column, range);
+        } else if let Effect::Move { source_column, source_key, column, key } = effect
             && (has_read_failed || lost_ranges.contains_key(*source_column, source_key.as_ref()))
         {
             lost_ranges.add_ranges([

@@ -53,12 +53,17 @@ fn is_listed<'a>(mut ranges: impl Iterator<Item = &'a UncertainRange>, address: 
 
 impl Simulation {
     pub(crate) async fn run_group_loss(&self) -> Result<()> {
+        self.run_recovery(async |log| self.destroy_machines(log).await).await
+    }
+
+    /// `destroy_machines` returns the nodes that the operator removes.
+    async fn run_recovery(&self, destroy_machines: impl AsyncFnOnce(&WriteLog) -> Vec<NodeId>) -> Result<()> {
         let workloads = self.run_phase("bootstrap", PHASE_TIMEOUT, self.bootstrap_cluster()).await?;
         let table_id = self.run_phase("table", PHASE_TIMEOUT, self.create_table(TABLE_NAME)).await?;
         let log = WriteLog::default();
         self.get_world().fault_phase_end = Duration::MAX;
         let loss = async {
-            let lost_node_ids = self.destroy_machines(&log).await;
+            let lost_node_ids = destroy_machines(&log).await;
             let groups = self.recover_groups(lost_node_ids).await?;
             self.wait_until_replicated(None).await;
             self.get_world().fault_phase_end = Duration::ZERO;
@@ -246,5 +251,55 @@ impl Simulation {
             ensure!(is_reported, "write_index={index} to {address:?} is lost, and no report lists it: {groups:?}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::Topology;
+
+    const SEED_COUNT: u64 = 8;
+
+    /// Stops one of three machines until a fourth has all its replicas, and starts it when the other two are destroyed.
+    async fn destroy_peers_of_replacement(simulation: &Simulation, log: &WriteLog) -> Vec<NodeId> {
+        let mut rng = simulation.fork_rng();
+        let mut machines = simulation.get_world().list_data_machines();
+        rng.shuffle(&mut machines);
+        let replaced_machine = machines.pop().unwrap();
+        let termination = if rng.bool() { Termination::Crash } else { Termination::PowerLoss };
+        simulation.get_world().stop_process(replaced_machine, termination);
+        simulation.get_world().add_machine();
+        simulation.sleep_for(Duration::from_secs(5)).await;
+        let replicated_count = log.addresses.borrow().len();
+        simulation.wait_until_replicated(None).await;
+        log.replicated_count.set(replicated_count);
+
+        let mut world = simulation.get_world();
+        let node_ids = machines.iter().filter_map(|&machine| world.machines[machine].node_id).collect();
+        for machine in machines {
+            world.stop_process(machine, Termination::PowerLoss);
+            world.erase_disk(machine);
+            world.start_process(machine);
+        }
+        world.start_process(replaced_machine);
+        node_ids
+    }
+
+    #[test]
+    fn test_recovery_beside_a_replaced_machine_keeps_the_writes_of_its_replacement() {
+        for seed in 0..SEED_COUNT {
+            let mut rng = Rng::with_seed(seed);
+            let profile = Profile {
+                machine_count: 3,
+                gateway_only_count: rng.usize(..=1),
+                topology: Topology::with_separate_hosts(1),
+                ..Profile::generate(&mut rng)
+            };
+            let report = run_simulation(profile, rng, async move |simulation| {
+                simulation.run_recovery(async |log| destroy_peers_of_replacement(&simulation, log).await).await
+            });
+            assert_eq!(report.failure, None, "seed={seed}");
+        }
     }
 }

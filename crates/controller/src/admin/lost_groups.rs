@@ -11,18 +11,29 @@ use std::collections::{BTreeMap, BTreeSet};
 
 type Descriptions = BTreeMap<NodeId, NodeDescription>;
 
-/// The node of the most recent replica, and the end of its log.
-pub(crate) type Survivor = (NodeId, (Term, LogIndex));
+/// The answers of one round.
+#[derive(Default)]
+pub(crate) struct Survey {
+    pub descriptions: Descriptions,
+    /// The replicas from which a group can be recovered although they have lost keys.
+    pub recoverable_replicas: BTreeSet<(NodeId, GroupId)>,
+}
+
+/// The most recent replica of a group.
+pub(crate) struct Survivor {
+    pub node_id: NodeId,
+    /// The end of its log.
+    pub last_position: (Term, LogIndex),
+    pub is_intact: bool,
+}
 
 /// Returns the survivor of each group without a leader, or why one of them cannot be recovered now. Every recovered data
 /// group needs an answer from all others, so none is recovered in that case.
-pub(crate) fn find_survivors(
-    map: &ClusterMap,
-    descriptions: &Descriptions,
-) -> Result<BTreeMap<GroupId, Survivor>, String> {
+pub(crate) fn find_survivors(map: &ClusterMap, survey: &Survey) -> Result<BTreeMap<GroupId, Survivor>, String> {
+    let descriptions = &survey.descriptions;
     let leaders = find_leaders(descriptions);
     let groups = map.groups.values().filter(|group| group.is_active || group.id == GroupId::CONTROLLER);
-    let find_entry = |group: &GroupRecord| match find_survivor(map, descriptions, group) {
+    let find_entry = |group: &GroupRecord| match find_survivor(map, survey, group) {
         Ok(survivor) => Ok((group.id, survivor)),
         Err(reason) => Err(format!("group_id={} has no leader, and {reason}", group.id)),
     };
@@ -56,7 +67,9 @@ fn check_maps(
         ));
     }
     // A controller that has a leader has registered every node of its history.
-    let Some(&(controller_node_id, _)) = survivors.get(&GroupId::CONTROLLER) else { return Ok(()) };
+    let Some(&Survivor { node_id: controller_node_id, .. }) = survivors.get(&GroupId::CONTROLLER) else {
+        return Ok(());
+    };
     if descriptions[&controller_node_id].map_version < map.version {
         return Err(format!(
             "the survivor of the controller, {}, does not have the newest map yet; repeat `coppice admin remove-node` \
@@ -66,7 +79,7 @@ fn check_maps(
     }
     // A node with an older map can also be in contact with one that `map` has, and then matters only as a survivor.
     let is_relevant = |node: &&NodeDescription| {
-        node.map_version == map.version || survivors.values().any(|&(node_id, _)| node_id == node.node_id)
+        node.map_version == map.version || survivors.values().any(|survivor| survivor.node_id == node.node_id)
     };
     match nodes.filter(is_relevant).find(|node| node.has_newer_unknown_peer()) {
         Some(node) => Err(format!(
@@ -78,7 +91,8 @@ fn check_maps(
     }
 }
 
-fn find_survivor(map: &ClusterMap, descriptions: &Descriptions, group: &GroupRecord) -> Result<Survivor, String> {
+fn find_survivor(map: &ClusterMap, survey: &Survey, group: &GroupRecord) -> Result<Survivor, String> {
+    let descriptions = &survey.descriptions;
     let nodes = descriptions.values().filter(|node| !map.is_node_removed(node.node_id));
     let replicas = nodes.filter_map(|node| {
         Some((node.node_id, &node.replicas.iter().find(|replica| replica.group_id == group.id)?.survivor))
@@ -107,11 +121,11 @@ fn find_survivor(map: &ClusterMap, descriptions: &Descriptions, group: &GroupRec
             format_node(map, node_id)
         ));
     }
-    if !survivor.is_intact {
+    if !survivor.is_intact && !survey.recoverable_replicas.contains(&(survivor_id, group.id)) {
         return Err(format!(
-            "its newest replica, on {}, is damaged; restore a backup, or run `coppice salvage`",
+            "its newest replica, on {}, is damaged beyond what a recovery can delete; restore a backup, or run `coppice salvage`",
             format_node(map, survivor_id)
         ));
     }
-    Ok((survivor_id, survivor.last_position))
+    Ok(Survivor { node_id: survivor_id, last_position: survivor.last_position, is_intact: survivor.is_intact })
 }

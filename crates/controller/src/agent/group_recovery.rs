@@ -6,10 +6,13 @@
 use super::Agent;
 use super::operations::{Descriptions, Operation, Step, StepResult};
 use super::tasks::{Reply, Target};
-use crate::admin::lost_groups::{Survivor, find_survivors};
+use crate::admin::lost_groups::{Survey, Survivor, find_survivors};
 use crate::controller::build_recovery_effect;
 use crate::messages::{Answer, ControllerRequest, ControllerResponse, Query, encode_catalog_request};
-use crate::{AdminError, AdminResponse, AgentOutput, GroupRecovery, HostedReplica, RecoveredGroup};
+use crate::{
+    AdminError, AdminResponse, AgentOutput, DAMAGED_SURVIVOR_FORMAT_VERSION, GroupRecovery, HostedReplica, LocalNode,
+    RecoveredGroup,
+};
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
     LossReport, MonotonicTime, NodeId, RecoveryProgress, StreamChange, TableChange, TableSettings, Term, decode,
@@ -26,8 +29,8 @@ const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 enum Phase {
-    /// The descriptions are those of the last round, or `None` after a wait.
-    Survey(Option<Descriptions>),
+    /// The answers are those of the last round, or `None` after a wait.
+    Survey(Option<Survey>),
     /// The nodes of the survivors that have not accepted the command yet.
     Restart(BTreeSet<NodeId>),
     Settlement {
@@ -38,6 +41,8 @@ enum Phase {
     FeedRepair {
         response: GroupRecovery,
         pending_count: usize,
+        /// The reason of each refusal.
+        refusals: Vec<String>,
     },
 }
 
@@ -66,8 +71,14 @@ impl RecoveryRun {
 
     pub fn add_reply(&mut self, target: &Target, reply: Reply) {
         match (&mut self.phase, target, reply) {
-            (Phase::Survey(Some(descriptions)), _, Reply::Node(Answer::Description(description))) => {
-                descriptions.insert(description.node_id, description);
+            (Phase::Survey(Some(survey)), _, Reply::Node(Answer::Description(description))) => {
+                survey.descriptions.insert(description.node_id, description);
+            }
+            (Phase::Survey(Some(survey)), _, Reply::Node(Answer::Survivors { description, recoverable_group_ids })) => {
+                survey
+                    .recoverable_replicas
+                    .extend(recoverable_group_ids.into_iter().map(|id| (description.node_id, id)));
+                survey.descriptions.insert(description.node_id, description);
             }
             (Phase::Restart(node_ids), _, Reply::Node(Answer::Description(description))) => {
                 node_ids.remove(&description.node_id);
@@ -82,13 +93,19 @@ impl RecoveryRun {
             ) => {
                 progress.extend(decode(&payload).map(|state| (*id, state)));
             }
-            (Phase::FeedRepair { pending_count, .. }, _, Reply::Group(response)) => {
-                if let Some(ControllerResponse::Catalog {
-                    response: CatalogResponse::Table(_) | CatalogResponse::NotFound,
-                    ..
-                }) = ControllerResponse::from_group_response(&response)
-                {
-                    *pending_count -= 1;
+            (Phase::FeedRepair { pending_count, refusals, .. }, _, Reply::Group(response)) => {
+                let Some(ControllerResponse::Catalog { response, .. }) =
+                    ControllerResponse::from_group_response(&response)
+                else {
+                    return;
+                };
+                match response {
+                    // A table that is in use is in deletion.
+                    CatalogResponse::Table(_) | CatalogResponse::NotFound | CatalogResponse::InUse => {
+                        *pending_count -= 1
+                    }
+                    CatalogResponse::Invalid(reason) => refusals.push(reason),
+                    _ => {}
                 }
             }
             _ => {}
@@ -103,7 +120,9 @@ impl RecoveryRun {
         } else if !self.group_ids.is_empty() && survivors.keys().any(|id| !self.group_ids.contains(id)) {
             Some(format!("these groups are lost, and can only be recovered together: {lost_ids}"))
         } else if !self.accepts_data_loss {
-            let describe_survivor = |(id, (node_id, _)): (_, &Survivor)| format!("group {id} from node {node_id}");
+            let describe_survivor = |(id, Survivor { node_id, is_intact, .. }): (_, &Survivor)| {
+                format!("group {id} from node {node_id}{}", if *is_intact { "" } else { " without its damaged items" })
+            };
             Some(format!(
                 "nothing has changed; with --accept-data-loss, this command restarts {}. Acknowledged writes that those \
                  replicas lack are then lost permanently, and their transactions can be half applied",
@@ -116,6 +135,18 @@ impl RecoveryRun {
 }
 
 impl Agent {
+    pub(super) fn describe_survivors(&self, now: MonotonicTime, node: &dyn LocalNode) -> Answer {
+        match self.describe_node(now, node) {
+            Answer::Description(description) => {
+                let damaged_replicas = description.replicas.iter().filter(|replica| !replica.survivor.is_intact);
+                let group_ids = damaged_replicas.map(|replica| replica.group_id);
+                let recoverable_group_ids = group_ids.filter(|&id| node.can_recover_damaged_replica(id)).collect();
+                Answer::Survivors { description, recoverable_group_ids }
+            }
+            answer => answer,
+        }
+    }
+
     pub(super) fn recover_local_group(&mut self, group_id: GroupId, last_position: (Term, LogIndex)) {
         let controller_effect =
             (group_id == GroupId::CONTROLLER).then(|| build_recovery_effect(&self.copy.versioned.build_delta(0)));
@@ -124,18 +155,25 @@ impl Agent {
 
     pub(super) fn advance_recovery(&mut self, now: MonotonicTime, mut run: Box<RecoveryRun>) -> StepResult {
         match &mut run.phase {
-            Phase::Survey(descriptions) => match descriptions.take() {
-                Some(descriptions) => self.finish_survey(now, run, &descriptions),
+            Phase::Survey(survey) => match survey.take() {
+                Some(survey) => self.finish_survey(now, run, &survey),
                 None => {
-                    *descriptions = Some(Descriptions::new());
-                    self.query_members(Operation::RecoverGroups(run), Query::Describe)
+                    *survey = Some(Survey::default());
+                    let is_extended = self.format_version >= DAMAGED_SURVIVOR_FORMAT_VERSION;
+                    self.query_members(
+                        Operation::RecoverGroups(run),
+                        if is_extended { Query::DescribeSurvivors } else { Query::Describe },
+                    )
                 }
             },
-            Phase::FeedRepair { response, pending_count: 0 } => {
+            Phase::FeedRepair { response, pending_count: 0, .. } => {
                 Ok(Step::Done(AdminResponse::GroupRecovery(response.clone())))
             }
-            Phase::FeedRepair { .. } => Err(AdminError::Unavailable(format!(
-                "the groups serve, but their indexes and streams can differ from their tables; {}",
+            Phase::FeedRepair { pending_count, refusals, .. } => Err(AdminError::Unavailable(format!(
+                "the groups serve, but the indexes or streams of {pending_count} tables were not replaced, and can differ from \
+                 their items, because {}; `coppice admin recover-group {}` prints the report; {}",
+                refusals.first().map_or("the controller did not answer", String::as_str),
+                join_ids(run.group_ids.iter().filter(|&&id| id != GroupId::CONTROLLER)),
                 describe_repetition(&run.group_ids)
             ))),
             Phase::Restart(node_ids) => {
@@ -183,12 +221,7 @@ impl Agent {
         }
     }
 
-    fn finish_survey(
-        &mut self,
-        now: MonotonicTime,
-        mut run: Box<RecoveryRun>,
-        descriptions: &Descriptions,
-    ) -> StepResult {
+    fn finish_survey(&mut self, now: MonotonicTime, mut run: Box<RecoveryRun>, survey: &Survey) -> StepResult {
         if !self.reporting.has_reached_controller() && self.bootstrap.get_uptime(now) < CONTACT_TIMEOUT {
             run.deadline = now + SURVEY_TIMEOUT;
             return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL));
@@ -197,10 +230,10 @@ impl Agent {
         if let Some(id) = run.group_ids.iter().find(|id| !map.groups.contains_key(id)) {
             return Err(AdminError::NotFound(format!("group_id={id} is not in the cluster")));
         }
-        let survivors = match find_survivors(map, descriptions) {
+        let survivors = match find_survivors(map, survey) {
             Ok(survivors) => survivors,
             Err(_) if now < run.deadline => {
-                self.forward_removals_to_replicas(&mut run, descriptions);
+                self.forward_removals_to_replicas(&mut run, &survey.descriptions);
                 return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL));
             }
             Err(mut reason) => {
@@ -216,8 +249,8 @@ impl Agent {
         run.group_ids.remove(&GroupId::CONTROLLER);
         run.group_ids.extend(survivors.keys());
         run.deadline = now + SETTLEMENT_TIMEOUT;
-        run.phase = Phase::Restart(survivors.values().map(|&(node_id, _)| node_id).collect());
-        let targets = survivors.into_iter().filter_map(|(group_id, (node_id, last_position))| {
+        run.phase = Phase::Restart(survivors.values().map(|survivor| survivor.node_id).collect());
+        let targets = survivors.into_iter().filter_map(|(group_id, Survivor { node_id, last_position, .. })| {
             let address = map.nodes.get(&node_id)?.peer_address.clone();
             Some(Target::Node(address, Query::RecoverGroup { group_id, last_position }))
         });
@@ -243,7 +276,7 @@ impl Agent {
             let request = CatalogRequest::Update { name: name.clone(), changes: vec![change], call };
             Target::Group(GroupId::CONTROLLER, encode_catalog_request(request))
         }));
-        run.phase = Phase::FeedRepair { response, pending_count: targets.len() };
+        run.phase = Phase::FeedRepair { response, pending_count: targets.len(), refusals: Vec::new() };
         Ok(Step::Call(Operation::RecoverGroups(run), targets))
     }
 

@@ -297,6 +297,7 @@ impl Agent {
                     Query::Reserve { cluster_id } => Some(self.answer_reservation(now, &address, cluster_id)),
                     _ if !is_same_cluster => None,
                     Query::Describe => Some(self.describe_node(now, node)),
+                    Query::DescribeSurvivors => Some(self.describe_survivors(now, node)),
                     Query::StartChecksums(group_ids) => {
                         let groups = node.list_led_groups().into_iter().filter(|group| group_ids.contains(&group.id));
                         self.outputs.extend(groups.map(|group| AgentOutput::StartChecksum(group.id)));

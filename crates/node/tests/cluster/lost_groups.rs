@@ -4,9 +4,11 @@ use crate::harness::*;
 use crate::reboots::reboot_node;
 use crate::rollbacks::{EXTRA_INDEX, create_cluster_with_gateway};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
+use coppicedb_model::{Direction, KeyRange, Update, WriteKind};
 use coppicedb_node::NodeConfig;
 use coppicedb_protocol::*;
-use std::time::Duration;
+use coppicedb_storage::SpaceId;
+use std::{cell::RefCell, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -303,4 +305,114 @@ fn test_recovered_controller_has_the_table_that_only_a_gateway_knows() {
         let result = cluster.execute_request(EXTRA_INDEX, request);
         assert!(matches!(result, Ok(ClientResponse::Catalog(CatalogResponse::Table(_)))), "result={result:?}");
     }
+}
+
+/// Restarts the node without one of the keys for which `is_damaged` holds, and reads those as its scrubber would.
+fn damage_key(cluster: &mut Cluster, index: usize, is_damaged: impl Fn(&[u8]) -> bool) {
+    let keys = RefCell::new(Vec::new());
+    cluster.crash_node(index);
+    assert!(cluster.disks[index].damage_engine_range(1, |space, key| {
+        keys.borrow_mut().extend(is_damaged(key).then(|| (space, key.to_vec())));
+        is_damaged(key)
+    }));
+    cluster.start_node(index);
+    for (space, key) in keys.into_inner() {
+        let storage = cluster.get_node(index).get_replica_host().get_storage();
+        let snapshot = storage.create_snapshot(SpaceId::ALL);
+        _ = snapshot.scan(space, &KeyRange::from_key(&key), Direction::Forward, &mut |_, _| true);
+    }
+    cluster.poll_until(|cluster| !cluster.get_node(index).get_replica_host().is_intact());
+}
+
+/// Returns a cluster of `node_count` nodes, of which all but node 0 are removed. That one has lost a key
+/// for which `is_damaged` holds. The items have the value 1.
+fn damage_last_node(node_count: usize, is_damaged: impl Fn(&Table, &[u8]) -> bool) -> (Cluster, Table) {
+    let mut cluster = Cluster::bootstrap_cluster(node_count, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let checkpoint_count = cluster.get_node(0).get_metrics().storage.checkpoint_count;
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    while cluster.get_node(0).get_metrics().storage.checkpoint_count < checkpoint_count + 2 {
+        table.put_items(&mut cluster, 0, 8..40, 1);
+    }
+    cluster.advance_time(SECOND);
+    let node_ids = Vec::from_iter((1..node_count).map(|index| crash_nodes(&mut cluster, [index])[0]));
+    damage_key(&mut cluster, 0, |key| is_damaged(&table, key));
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    (cluster, table)
+}
+
+#[test]
+fn test_damaged_item_of_a_survivor_is_reported_and_costs_no_other_item() {
+    for node_count in [3, 1] {
+        let (mut cluster, table) = damage_last_node(node_count, |table, key| *key == *table.build_key(3));
+        assert_refused(recover_groups(&mut cluster, 0, false), "without its damaged items");
+        let result = recover_groups(&mut cluster, 0, true);
+        let Ok(AdminResponse::GroupRecovery(recovery)) = result else { panic!("result={result:?}") };
+        let ranges = recovery.groups.iter().flat_map(|group| &group.emptied_ranges);
+        assert_eq!(Vec::from_iter(ranges.map(|range| range.hash_key.as_deref())), [Some("3")]);
+        let expected_items = Vec::from_iter((0..8).map(|id| (id != 3).then(|| create_item(id, 1))));
+        assert_eq!(table.read_items(&mut cluster, 0, 0..8), expected_items);
+
+        table.put_items(&mut cluster, 0, 3..4, 1);
+        reboot_node(&mut cluster, 0);
+        table.assert_values(&mut cluster, 0, 0..8, 1);
+        if node_count == 3 {
+            add_nodes_and_wait_for_replication(&mut cluster);
+            table.assert_values(&mut cluster, 4, 0..8, 1);
+        }
+    }
+}
+
+#[test]
+fn test_recovery_drops_the_prepared_update_of_a_damaged_item() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let build_update =
+        |text| WriteKind::Update(Update::parse(text, r#"{"id":{"N":"3"}}"#, r#"{":one":{"N":"1"}}"#).unwrap());
+    let mut write = table.create_write(3, 0);
+    write.action.kind = build_update("SET n = :one");
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(1, 1))).unwrap();
+    let checkpoint_count = cluster.get_node(0).get_metrics().storage.checkpoint_count;
+    while (0..3).any(|index| cluster.get_node(index).get_metrics().storage.checkpoint_count < checkpoint_count + 2) {
+        table.put_items(&mut cluster, 0, 8..40, 1);
+    }
+    let survivor = cluster.find_leader(table.0.root_group_id);
+    let mut write = table.create_write(3, 0);
+    write.action.kind = build_update("SET n = n + :one");
+    let token = cluster.submit_request(survivor, table.create_transaction(2, vec![write, table.create_write(4, 2)]));
+    let result = cluster.wait_for_response(token);
+    assert!(matches!(result, Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))), "result={result:?}");
+    let node_ids = crash_nodes(&mut cluster, [1, 2].map(|offset| (survivor + offset) % 3));
+    damage_key(&mut cluster, survivor, |key| *key == *table.build_key(3));
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, survivor, node_id));
+    let result = recover_groups(&mut cluster, survivor, true);
+    let Ok(AdminResponse::GroupRecovery(recovery)) = result else { panic!("result={result:?}") };
+    let mut keys = recovery.groups.iter().flat_map(|group| group.transactions.iter().flatten());
+    assert!(keys.any(|key| key.hash_key == "3"), "recovery={recovery:?}");
+    cluster.advance_time(10 * SECOND);
+    assert_eq!(table.read_items(&mut cluster, survivor, 3..4), [None]);
+    table.put_items(&mut cluster, survivor, 3..5, 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue 24")]
+fn test_damaged_leaf_record_of_a_survivor_blocks_no_other_group() {
+    const LEAF_RECORD_KIND: u8 = 1;
+    let (mut cluster, _) = damage_last_node(3, |_, key| key.first() == Some(&LEAF_RECORD_KIND));
+    let result = recover_groups(&mut cluster, 0, true);
+    assert!(!matches!(&result, Err(AdminError::Refused(text)) if text.contains("is damaged")), "known issue 24");
+    result.unwrap();
+}
+
+#[test]
+fn test_group_is_recovered_again_if_its_last_replica_finds_damage_later() {
+    let (mut cluster, table) = recover_last_node();
+    let checkpoint_count = cluster.get_node(0).get_metrics().storage.checkpoint_count;
+    while cluster.get_node(0).get_metrics().storage.checkpoint_count < checkpoint_count + 2 {
+        table.put_items(&mut cluster, 0, 8..40, 1);
+    }
+    damage_key(&mut cluster, 0, |key| *key == *table.build_key(0));
+    recover_groups(&mut cluster, 0, true).unwrap();
+    add_nodes_and_wait_for_replication(&mut cluster);
+    table.assert_values(&mut cluster, 4, 1..8, 1);
 }

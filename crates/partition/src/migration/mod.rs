@@ -21,7 +21,7 @@ mod source;
 mod suspension;
 mod throttle;
 
-pub use recovery::build_recovery_effect;
+pub use recovery::build_recovery_effects;
 pub(crate) use recovery::{Settlement, is_settling, read_finished_recovery};
 pub(crate) use suspension::SuspensionEvent;
 

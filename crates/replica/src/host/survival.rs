@@ -31,11 +31,12 @@ impl ReplicaHost {
     }
 
     /// Makes the local replica the group's only voter, and logs `effects`. Writes that it lacks are lost. Does nothing
-    /// unless its log still ends at `last_position` and the members that are not removed are no quorum.
+    /// unless its log still ends at `last_position` and the members that are not removed are no quorum. `effects` must
+    /// delete the keys that it has lost.
     pub fn recover_group(&mut self, group_id: GroupId, last_position: (Term, LogIndex), effects: Vec<Effect>) {
         let Some(replica) = self.replicas.touch_replica(group_id) else { return };
         let status = replica.describe_survivor(&self.context);
-        if status.last_position == last_position && status.lacks_quorum && status.is_intact && !status.is_rejoining {
+        if status.last_position == last_position && status.lacks_quorum && !status.is_rejoining {
             replica.become_sole_voter(&mut self.context, effects);
         }
     }

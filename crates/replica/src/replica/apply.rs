@@ -40,6 +40,8 @@ impl Replica {
         }
         if was_intact && !self.core.is_intact() {
             self.abandon_leadership(context);
+        } else if !was_intact && self.core.is_intact() {
+            self.core.repair_checkpoint = context.storage.request_checkpoint();
         }
     }
 

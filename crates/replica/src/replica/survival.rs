@@ -15,10 +15,14 @@ use crate::records::Record;
 impl Replica {
     pub fn describe_survivor(&self, context: &Context) -> SurvivorStatus {
         let last = self.core.get_last_position();
+        let configuration = self.core.get_configuration();
+        let can_repair =
+            configuration.iterate_members().any(|id| id != self.core.id && !context.cluster.is_removed(id));
+        let is_usable = |id| !context.cluster.is_removed(id) && (self.core.is_intact() || can_repair);
         SurvivorStatus {
             last_position: (last.term, last.index),
             member_nodes: self.list_member_nodes(),
-            lacks_quorum: !self.core.get_configuration().has_quorum(|id| !context.cluster.is_removed(id)),
+            lacks_quorum: !configuration.has_quorum(is_usable),
             is_rejoining: self.is_rejoining(),
             is_intact: self.core.is_intact(),
         }

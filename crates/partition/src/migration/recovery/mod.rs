@@ -17,12 +17,12 @@ pub(super) use peer::{RecoveryReply, RecoveryStep};
 use super::messages::{MigrationId, Step};
 use super::seal::load_sealed_records;
 use crate::group::Group;
-use crate::layout::{METADATA, RecordKind};
+use crate::layout::{ITEMS, METADATA, RecordKind};
 use claims::{Owners, list_gaps};
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    Effect, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, LossReport, MonotonicTime,
-    RangeMap, RecoveryProgress, Route, Term, decode, encode,
+    Column, Effect, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, LossReport,
+    MonotonicTime, RangeMap, RecoveryProgress, Route, Term, decode, encode,
 };
 use peer::Claims;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
-/// The report lists transactions until their keys have this size.
+/// The report lists transactions until their keys have this size, and as many bytes of the bounds of damaged ranges.
 const MAX_REPORTED_KEY_BYTES: usize = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -49,13 +49,22 @@ impl RecoveryRecord {
     }
 }
 
-/// Returns the effect that makes the next leader of a data group settle.
-pub fn build_recovery_effect() -> Effect {
-    Effect::Put {
-        column: METADATA,
-        key: RecordKind::Recovery.build_key(&[]),
-        value: encode(&RecoveryRecord::Requested),
+/// Returns the effects that make the next leader of a data group settle, and that delete the survivor's `lost_ranges`.
+/// Returns `None` if those have other keys than those of items, or too many for the report.
+pub fn build_recovery_effects(lost_ranges: Vec<(Column, KeyRange)>) -> Option<Vec<Effect>> {
+    let size_bytes: usize = lost_ranges.iter().map(|(_, range)| range.start.len() + range.end.len()).sum();
+    if size_bytes > MAX_REPORTED_KEY_BYTES || lost_ranges.iter().any(|(column, _)| *column != ITEMS) {
+        return None;
     }
+    let build_put = |key, value| Effect::Put { column: METADATA, key, value };
+    let mut effects = vec![build_put(RecordKind::Recovery.build_key(&[]), encode(&RecoveryRecord::Requested))];
+    let ranges = Vec::from_iter(lost_ranges.into_iter().map(|(_, range)| range));
+    // Further damage can cause a second recovery before the group has settled.
+    effects.extend(
+        ranges.first().map(|first| build_put(RecordKind::DamagedRanges.build_key(&first.start), encode(&ranges))),
+    );
+    effects.extend(ranges.into_iter().map(|range| Effect::DeleteRange { column: ITEMS, range }));
+    Some(effects)
 }
 
 pub(crate) fn is_settling(store: &mut dyn GroupStore) -> bool {
@@ -229,6 +238,7 @@ impl Settlement {
         report.emptied_ranges =
             report.owned_ranges.iter().flat_map(|range| list_gaps(&group.tree.leaves, range)).collect();
         report.emptied_ranges.iter().for_each(|range| group.insert_leaves(context, None, range));
+        report.emptied_ranges.extend(group.take_damaged_ranges(context));
         group.discard_incoming_migrations(context);
         let find_generation = |range: &KeyRange| owners.iterate_routes(range).map(|route| route.generation).max();
         group.publish_leaves(context, &KeyRange::ALL, |range| find_generation(range).unwrap_or_default());

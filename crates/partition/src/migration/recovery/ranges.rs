@@ -93,6 +93,26 @@ impl Group {
         self.tree.add_departure(context.store, route);
     }
 
+    /// Returns the owned keys that the recovery has deleted because they were damaged. Their intents are dropped, since
+    /// those were prepared against the lost items.
+    pub(super) fn take_damaged_ranges(&mut self, context: &mut LeaderContext<'_>) -> Vec<KeyRange> {
+        let mut owned_ranges = Vec::new();
+        for ranges in RecordKind::DamagedRanges.load_records::<Vec<KeyRange>>(context.store) {
+            RecordKind::DamagedRanges.delete_record(context.store, &ranges[0].start);
+            for range in ranges {
+                let leaves = self.tree.leaves.iter_overlapping(&range);
+                owned_ranges.extend(leaves.map(|(leaf_range, _)| leaf_range.intersect(&range)));
+            }
+        }
+        for range in &owned_ranges {
+            self.intents.extract_range(context.store, range);
+            let (_, leaf) = self.tree.leaves.get_mut(&range.start).expect("the range is a part of a leaf");
+            // The publication of the leaves saves it.
+            leaf.record.shape.is_usage_estimated = true;
+        }
+        owned_ranges
+    }
+
     /// Forgets the incoming migrations. Their items stay only where the group has got a leaf.
     pub(super) fn discard_incoming_migrations(&mut self, context: &mut LeaderContext<'_>) {
         for (id, incoming) in std::mem::take(&mut self.migrations.incoming) {
