@@ -47,6 +47,7 @@ pub struct GroupStatus {
     /// The highest index that is known to be committed.
     pub commit_index: LogIndex,
     /// The replica leads, and has logged a configuration that it has yet to apply.
+    #[serde(skip)]
     pub has_pending_configuration: bool,
     /// The nodes whose reports a rejoining replica waits for, or whose log it then needs before it can elect a leader.
     pub awaited_nodes: Vec<NodeId>,
