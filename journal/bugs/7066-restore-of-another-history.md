@@ -14,7 +14,23 @@ The new chain starts at the cluster's own last manifest, unless its disks are ol
 
 **Cost.** After all nodes have moved to new addresses at once, the backup waits for `backup start`. After a rollback, a move of all directories at once, or a restart that gives all machines new ids, it waits 20 s and scans again, and the old objects stay until the operator deletes them.
 
-**Test.** `histories.rs` in `crates/sim/src/backup/tests/`, with 
+**Test.** `histories.rs` in `crates/sim/src/backup/tests/`.
 
 **A limit.** In one execution all machines reboot. In another they stay down, and block-level copies start with their addresses and machine ids. Each node reads the same disk and the same destination in both, and must continue the backup in the first.
 The remedy is to block the copy's access to the destination, which `test_block_level_copy_without_access_to_the_destination_leaves_the_backup_intact` checks.
+
+## The refusal
+
+The independent test of the stated limits started a copy with a *new cluster key* at the original's address. A default restore on a new cluster exited with 0 and had the copy's write: with a warning for a copied directory, and without one for a block-level copy.
+
+**Fix.** The state `backup-key` holds the key's fingerprint with the history's name. Another key starts a new, unconfirmed history, as other directories do. The record names its history, so it ends in the step that starts the next one.
+It is an item of its own because the released state cannot gain a field, and an earlier coordinator would drop one.
+
+A restore or an export refuses an unconfirmed history, lists the histories, and accepts `--history ID`. It never falls back to a confirmed one, which would drop all writes since. Two cases need no flag:
+a history that was confirmed later, and the one that the restoring cluster writes itself, as after a rollback. A reboot or a power loss starts no history, and so refuses nothing.
+
+**Cost.** A new cluster key starts a new scan, and the earlier history stays until the operator deletes it. If nobody repeats `backup start` after a new key, a rollback or a move of all nodes, a restore on a new cluster needs `--history`.
+
+**What remains.** A block-level copy with the same key, addresses and machine ids, as shown above. A directory that release 0.2.0 ran last records no key, so its copy passes with any key; the same holds for [298](7298-upgraded-copy-continues-the-backup.md).
+
+**Tests.** The last three of `histories.rs`.

@@ -42,5 +42,27 @@ It does not cover a second in which all leaders answer, but one takes over 25 ms
 
 **Tests.** `order.rs` in `crates/sim/src/backup/tests/`, whose first test fails without the pause, and `pause.rs` in `crates/partition/tests/partition/`. Random simulations check the order of every marked second that they restore.
 
-**A limit.** The two histories of the proof are indistinguishable, so this is not fixed. Since [720](../decisions/720-proven-bounds-for-restore-points.md) the restore prints the interval in which it can happen, and the nearest ordered point, and the pause has a budget.
+**The first conclusion.** The two histories of the proof are indistinguishable, so this was called a limit. Since [720](../decisions/720-proven-bounds-for-restore-points.md) the restore prints the interval in which it can happen, and the nearest ordered point, and the pause has a budget.
 `test_only_a_pause_orders_the_timestamps_of_unrelated_writes` shows the limit, and `test_group_without_a_quorum_delays_no_other_write_and_its_seconds_are_reported` restores the suggested point.
+
+## The refusal
+
+The independent test of the stated limits showed it on real nodes: after a partition of 12 s and a restart with a clock 0.5 s ahead, 6 or 7 of 7 seconds had a pair of values that never existed, and exited with 0.
+The proof above assumes that every second is restorable. A restore can refuse instead, so the limit was wrongly drawn.
+
+**Fix.** A restore or an export refuses a point that is not ordered, and names the nearest ordered times and `--allow-unordered`. Without `--time` it refuses too, since a fallback would silently drop acknowledged writes.
+`--allow-uncertain` implies the new flag, because the seconds for which it exists are hardly ever ordered.
+
+Refusing all such points would refuse an idle cluster on a busy machine, and every second of one with over 2,048 groups. So the plan first reads the log up to the nearest point on each side that is ordered or has separate bounds,
+and accepts the point if the selected tables have no change on one side. `jobs/order.rs` has the argument.
+
+**Not taken.** The report proposed to accept a second in which only one group has writes. But a transaction is acknowledged before its items' group learns the commit timestamp, which another group's vote can have set, so a later write there can have a lower one.
+The report also proposed a longer pause once a minute, to give a large or overloaded cluster some ordered points. That delays every write and changes what leaders promise, and is not built.
+
+**Cost.** Under writes, a restore of an unordered second takes a second command, also that of the latest second after a disaster. The plan reads up to 64 MiB of the log on each side.
+The released types of the admin API cannot gain a field, so the new flags use the operations `restore_with_choice` and `export_with_choice`, which a node of 0.2.0 refuses.
+
+**What remains.** Manifests before version 4 have no bounds, and keep their warning. The separation of two unordered points' bounds trusts their wall clocks to 2 s.
+
+**Tests.** Five tests of `points.rs` restore a second that is not ordered on purpose, and now pass the flag, as do the process tests, whose seconds a busy machine can leave unordered.
+The refusal has the last three of `order.rs`. Random simulations first restore with default flags, and check the real-time order of every second that is accepted.

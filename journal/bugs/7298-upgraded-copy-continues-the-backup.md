@@ -17,3 +17,5 @@ A new history at every upgrade was rejected without a trial, because it would le
 **Tests.** In `crates/sim/src/backup/tests/unrecorded_nodes.rs`: `test_upgraded_copy_at_new_addresses_continues_only_after_a_confirmation` and `test_copy_from_before_the_first_round_is_unconfirmed`.
 
 **A limit.** An upgrade of the original, and an upgrade of its copy at the same addresses while the original is down, start from the same stored state and destination. `test_upgraded_copy_without_access_to_the_destination_leaves_the_backup_intact` checks the remedy.
+
+A restore now [refuses an unconfirmed history](7066-restore-of-another-history.md#the-refusal). That does not reach this case: the stored state has no node and no key, so to refuse the copy's seconds is to refuse those of every upgraded original.

@@ -162,7 +162,8 @@ def run_backfill(cluster: Cluster, _: int, end_time: float) -> Summary:
 
 def run_restore(cluster: Cluster, _: int, _end_time: float) -> Summary:
     started_at = time.time()
-    result = cluster.run_command("restore", f"--source=file://{cluster.directory}/backup", "--table-suffix=-restored")
+    flags = [f"--source=file://{cluster.directory}/backup", "--table-suffix=-restored", "--allow-unordered"]
+    result = cluster.run_command("restore", *flags)
     return {"job_seconds": round(time.time() - started_at, 1), "exit_status": result.returncode}
 
 

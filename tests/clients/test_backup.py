@@ -92,7 +92,7 @@ def test_restore_and_export_undo_a_bad_deploy(fixture):
     put_items(client, "wallets", [build_item(f"player{index}", 0, gold=0) for index in range(600)])
     wait_until_restorable()
 
-    restore = ["restore", "--source", source, *fixture.s3_flags]
+    restore = ["restore", "--allow-unordered", "--source", source, *fixture.s3_flags]
     assert "never overwritten" in fixture.run_command(*restore)
     assert "outside the backup" in fixture.run_command(*restore, "--time", "2020-01-01T00:00:00Z")
     assert fixture.run_command(*restore, "--time", good_time, "--table-suffix", "-good")["table_count"] == 1
@@ -102,7 +102,8 @@ def test_restore_and_export_undo_a_bad_deploy(fixture):
     )
 
     destination = f"s3://{BUCKET}/exports"
-    fixture.run_command("export", "wallets", "--destination", destination, "--time", good_time, *fixture.s3_flags)
+    export = ["export", "wallets", "--allow-unordered", "--destination", destination]
+    fixture.run_command(*export, "--time", good_time, *fixture.s3_flags)
     fixture.run_command("import", "copy", "--source", destination, *KEY_FLAGS, *fixture.s3_flags)
     assert fixture.scan_items("copy") == expected_items
     assert not fixture.run_command("backup", "stop")["is_running"]

@@ -318,6 +318,9 @@ def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
         flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
         flags += faults.restore_flags
         result = cluster.run_command("restore", *flags, "--json")
+        if result.returncode and "is not ordered" in result.stderr:
+            # A fault or a slow leader has prevented the pause. Such a time must pass the same checks.
+            result = cluster.run_command("restore", *flags, "--json", "--allow-unordered")
         refusal = result.stderr if result.returncode and "a group did not answer" in result.stderr else ""
         if refusal and restore_time != end_time and "clocks disagreed" not in refusal:
             # A slow recovery can leave a group without a leader for over 10 s. Such a time must pass the same checks.

@@ -78,5 +78,5 @@ class PurlaneTable:
         if result.status != 200:
             raise FaultTestError(f"DeleteTable has status={result.status}, response={result.response}")
         flags = [f"--source={self.cluster.backup_url}", f"--time={restore_time}", f"--table={TABLE_NAME}"]
-        self.cluster.query_json("restore", *flags)
+        self.cluster.query_json("restore", *flags, "--allow-unordered")
         print_step(f"inventory: restored as of restore_time={restore_time}")

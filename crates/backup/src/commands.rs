@@ -66,11 +66,25 @@ pub enum Request {
         job_id: u64,
         step: SalvageStep,
     },
+    /// Like `Restore`, with every option of the point. Release 0.2.0 lacks it, and the next one.
+    RestoreWithChoice {
+        source: Location,
+        choice: TimeChoice,
+        table_suffix: String,
+        #[serde(default)]
+        scope: RestoreScope,
+    },
+    ExportWithChoice {
+        source: Option<Location>,
+        choice: TimeChoice,
+        table: String,
+        destination: Location,
+    },
 }
 
 impl Request {
     /// The values of `operation`.
-    pub const OPERATIONS: [&str; 11] = [
+    pub const OPERATIONS: [&str; 13] = [
         "backup_start",
         "backup_stop",
         "backup_status",
@@ -82,7 +96,28 @@ impl Request {
         "export_status",
         "salvage_start",
         "salvage_step",
+        "restore_with_choice",
+        "export_with_choice",
     ];
+
+    /// Returns the equal `Restore` or `Export` if there is one, which a node of release 0.2.0 accepts too.
+    pub fn into_compatible(self) -> Self {
+        match self {
+            Self::RestoreWithChoice {
+                source,
+                choice: TimeChoice { time, allow_uncertain, allow_unordered: false, history: None },
+                table_suffix,
+                scope,
+            } => Self::Restore { source, time, allow_uncertain, table_suffix, scope },
+            Self::ExportWithChoice {
+                source,
+                choice: TimeChoice { time, allow_uncertain, allow_unordered: false, history: None },
+                table,
+                destination,
+            } => Self::Export { source, time, allow_uncertain, table, destination },
+            request => request,
+        }
+    }
 }
 
 /// The answer to a [`Request`]. It serializes as its content.
@@ -111,14 +146,36 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
         Request::JobStatus => return describe_job(host, JobSlot::Load).await.map(Response::Job),
         Request::ExportStatus => return describe_job(host, JobSlot::Export).await.map(Response::Job),
         Request::Restore { source, time, allow_uncertain, table_suffix, scope } => {
-            plan_restore(host, source, TimeChoice { time, allow_uncertain }, table_suffix, scope, &mut status).await?
+            plan_restore(
+                host,
+                source,
+                TimeChoice { time, allow_uncertain, ..TimeChoice::default() },
+                table_suffix,
+                scope,
+                &mut status,
+            )
+            .await?
+        }
+        Request::RestoreWithChoice { source, choice, table_suffix, scope } => {
+            plan_restore(host, source, choice, table_suffix, scope, &mut status).await?
+        }
+        Request::ExportWithChoice { source, choice, table, destination } => {
+            plan_export(host, source, choice, &table, destination, &mut status).await?
         }
         Request::Import { source, table, key_schema, format } => {
             plan_import(host, source, format, table, key_schema).await?
         }
         Request::IncrementalImport { source, table } => plan_incremental_import(host, source, table).await?,
         Request::Export { source, time, allow_uncertain, table, destination } => {
-            plan_export(host, source, TimeChoice { time, allow_uncertain }, &table, destination, &mut status).await?
+            plan_export(
+                host,
+                source,
+                TimeChoice { time, allow_uncertain, ..TimeChoice::default() },
+                &table,
+                destination,
+                &mut status,
+            )
+            .await?
         }
     };
     start_job(host, kind, status).await.map(Response::Job)

@@ -140,6 +140,9 @@ pub trait Host {
     /// Returns a value that stays when the machine reboots and differs on another one, if the machine has one.
     fn get_machine_id(&self) -> Option<u64>;
 
+    /// Returns a value that identifies the cluster key, and may be published.
+    fn get_key_fingerprint(&self) -> u64;
+
     /// Returns the node's copy of the cluster map.
     fn get_map(&self) -> Arc<ClusterMap>;
 

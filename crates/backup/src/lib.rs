@@ -29,5 +29,5 @@ pub use jobs::import::{CsvOptions, ImportFormat};
 pub use jobs::loading::NewTable;
 pub use jobs::salvage::SalvageStep;
 pub use jobs::scope::RestoreScope;
-pub use jobs::selection::RestoreDiagnostics;
+pub use jobs::selection::{RestoreDiagnostics, TimeChoice};
 pub use unix_time::{format_unix_ms, format_unix_time, parse_unix_time};

@@ -40,7 +40,7 @@ pub struct BackupStatus {
     /// Why the objects before the retention period are not being deleted.
     #[serde(rename = "deletion_problem")]
     pub last_deletion_error: Option<String>,
-    /// The cluster has started from copied or rolled-back disks, and `backup start` has not been repeated since.
+    /// The cluster has started with a new key, or from copied or rolled-back disks, and `backup start` has not been repeated since.
     #[serde(default)]
     pub is_unconfirmed: bool,
 }
@@ -153,6 +153,7 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
                 destination.url
             )));
         }
+        backup.record_key(host).await?;
         let start_id = host.generate_id();
         let confirmed_nodes = backup.read_confirmed_nodes(host).await;
         // A new key or retention must also apply during an outage.

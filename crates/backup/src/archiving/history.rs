@@ -135,8 +135,15 @@ impl HistoryGuard {
     /// Precedes each round. Fails while the backup must not advance.
     pub async fn check_history(&mut self, host: &impl Host, backup: &mut Backup) -> Result<Verdict> {
         let is_paused = backup.has_other_writer && backup.start_id == backup.checked_start_id;
-        let change =
+        let mut change =
             if self.is_verified || is_paused { NodeChange::Unchanged } else { backup.compare_nodes(host).await? };
+        if !self.is_verified && !is_paused && backup.has_other_key(host).await? {
+            // A confirmation records its key, so a pending one is from before the change.
+            backup.checked_start_id = backup.start_id;
+            if change == NodeChange::Unchanged {
+                change = NodeChange::NewDirectories;
+            }
+        }
         backup.is_possible_copy |= change != NodeChange::Unchanged;
         // `compare_nodes` has discarded a confirmation that was copied with the disks.
         let is_confirmed = backup.start_id != backup.checked_start_id;
@@ -175,6 +182,9 @@ impl HistoryGuard {
                 }
                 verdict = Verdict::Restart;
             } else {
+                if !self.is_verified {
+                    backup.record_key(host).await?;
+                }
                 (backup.has_other_writer, backup.is_possible_copy, backup.has_unknown_predecessor) =
                     (false, false, false);
                 backup.is_unconfirmed &= !is_confirmed;

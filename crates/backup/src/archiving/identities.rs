@@ -76,7 +76,7 @@ pub(crate) enum NodeChange {
     /// Some node is the same, or nothing shows a difference.
     Unchanged,
     NewAddresses,
-    /// At the same addresses, every recorded data directory is replaced or on another machine.
+    /// At the same addresses, every recorded data directory is replaced or on another machine, or the cluster key is new.
     NewDirectories,
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod backup_state;
 mod base;
+mod cluster_key;
 pub(crate) mod commands;
 pub(crate) mod gaps;
 mod history;

@@ -7,6 +7,7 @@ use crate::cluster::state::{StoredState, find_state_table, load_state, open_stat
 use crate::format::evidence::TimeBounds;
 use crate::format::manifest::RestorePoint;
 use crate::jobs::dynamodb_format::write_start_marker;
+use crate::jobs::histories::list_chosen_manifests;
 use crate::jobs::job::{Job, JobKind, JobSlot};
 use crate::jobs::loading::{NewTable, create_existence_error};
 use crate::jobs::lost_jobs::fetch_next_job_id;
@@ -15,7 +16,7 @@ use crate::jobs::owners::{JobOwners, generate_temporary_directory};
 use crate::jobs::replay::ArchivedPoint;
 use crate::jobs::salvage::StagedSalvage;
 use crate::jobs::scope::RestoreScope;
-use crate::jobs::selection::{ManifestSeconds, RestoreDiagnostics, Selection, TimeChoice, list_manifest_seconds};
+use crate::jobs::selection::{ManifestSeconds, RestoreDiagnostics, Selection, TimeChoice};
 use crate::{Archive, BackupError, Host, Location, Result};
 use coppicedb_protocol::{JOB_TABLE_NAME, Timestamp, is_valid_table_name};
 use serde::{Deserialize, Serialize};
@@ -85,11 +86,12 @@ async fn describe_selection(
     archive: &impl Archive,
     manifests: &ManifestSeconds,
     selection: &Selection,
+    is_ordered: bool,
     status: &mut JobStatus,
 ) {
     let &Selection { point, ref manifest, .. } = selection;
     status.diagnostics = selection.diagnostics.clone();
-    status.is_order_unverified = !manifest.is_ordered(point);
+    status.is_order_unverified = !is_ordered;
     status.bounds = manifest.get_time_evidence(point).map(|evidence| evidence.bounds).unwrap_or_default();
     if status.is_order_unverified {
         let times = find_nearest_times(archive, manifests, point.unix_seconds, Requirement::Ordered).await;
@@ -106,8 +108,9 @@ pub(crate) async fn plan_restore(
     status: &mut JobStatus,
 ) -> Result<JobKind> {
     let archive = host.open_archive(&source)?;
-    let manifests = list_manifest_seconds(&archive).await?;
-    let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
+    let manifests = list_chosen_manifests(&archive, &choice).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, &choice).await?;
+    selection.check_history(host, &archive, &manifests, &choice).await?;
     // A table of some hash keys would pass for the whole one.
     if table_suffix.is_empty() && !scope.hash_keys.is_empty() {
         return Err(BackupError::Permanent("--hash-key requires --table-suffix".into()));
@@ -119,7 +122,8 @@ pub(crate) async fn plan_restore(
     status.omitted_table_count = omitted_tables.len() as u64;
     status.omitted_tables =
         omitted_tables.iter().take(MAX_OMITTED_NAME_COUNT).map(|table| table.name.clone()).collect();
-    describe_selection(&archive, &manifests, &selection, status).await;
+    let is_ordered = selection.check_order(host, &archive, &manifests, &scope, &choice).await?;
+    describe_selection(&archive, &manifests, &selection, is_ordered, status).await;
     Ok(JobKind::Restore {
         point: build_archived_point(host, source, &selection),
         table_suffix,
@@ -156,8 +160,9 @@ pub(crate) async fn plan_export(
         return Err(BackupError::Permanent("an export reads a backup; run `coppice backup start` first".into()));
     };
     let archive = host.open_archive(&source)?;
-    let manifests = list_manifest_seconds(&archive).await?;
-    let mut selection = Selection::find_point(&archive, &manifests, choice).await?;
+    let manifests = list_chosen_manifests(&archive, &choice).await?;
+    let mut selection = Selection::find_point(&archive, &manifests, &choice).await?;
+    selection.check_history(host, &archive, &manifests, &choice).await?;
     let tables = selection.manifest.list_tables(selection.point).0;
     let Some(table_id) = tables.iter().find(|table| table.name == table_name).map(|table| table.id) else {
         let time = crate::format_unix_time(selection.point.unix_seconds);
@@ -171,7 +176,8 @@ pub(crate) async fn plan_export(
     }) {
         selection.diagnostics.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
     }
-    describe_selection(&archive, &manifests, &selection, status).await;
+    let is_ordered = selection.check_order(host, &archive, &manifests, &scope, &choice).await?;
+    describe_selection(&archive, &manifests, &selection, is_ordered, status).await;
     Ok(JobKind::Export { point: build_archived_point(host, source, &selection), table_id, destination, directory })
 }
 

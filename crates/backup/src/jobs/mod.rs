@@ -3,6 +3,7 @@
 pub(crate) mod cleanup;
 pub(crate) mod commands;
 pub(crate) mod dynamodb_format;
+mod histories;
 pub(crate) mod import;
 pub(crate) mod indexes;
 pub(crate) mod job;
@@ -11,6 +12,7 @@ pub(crate) mod loading;
 pub(crate) mod lost_jobs;
 mod manifest_v1;
 mod nearest_times;
+mod order;
 mod owners;
 mod parts;
 mod replay;

@@ -3,7 +3,7 @@
 use crate::Archive;
 use crate::format::block::REQUEST_CONCURRENCY;
 use crate::format::manifest::{Manifest, RestorePoint};
-use crate::jobs::selection::ManifestSeconds;
+use crate::jobs::selection::{ManifestSeconds, TimeChoice};
 use futures_util::{StreamExt, future::join, stream};
 use std::collections::BTreeMap;
 
@@ -14,10 +14,24 @@ const MAX_ORDERED_MANIFEST_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Requirement {
-    /// A restore of the time is not refused.
-    Accepted,
+    /// A restore of the time is not refused, whatever writes are near it.
+    Accepted { allow_unordered: bool },
     /// Its point is also ordered.
     Ordered,
+}
+
+impl Requirement {
+    pub fn from_choice(choice: &TimeChoice) -> Self {
+        Self::Accepted { allow_unordered: choice.allows_unordered() }
+    }
+
+    fn is_met_by(self, candidate: &Candidate) -> bool {
+        let needs_order = match self {
+            Self::Accepted { allow_unordered } => !allow_unordered && candidate.has_evidence,
+            Self::Ordered => true,
+        };
+        candidate.is_certain && (candidate.is_ordered || !needs_order)
+    }
 }
 
 /// One manifest's point of a second.
@@ -26,6 +40,7 @@ pub(crate) struct Candidate {
     is_unconfirmed: bool,
     is_certain: bool,
     is_ordered: bool,
+    has_evidence: bool,
 }
 
 impl Candidate {
@@ -34,7 +49,14 @@ impl Candidate {
             Some(evidence) => evidence.list_uncertainties(point.unix_seconds).is_empty(),
             None => manifest.header.iter().all(|header| !header.clock_disagreements.contains_key(&point.unix_seconds)),
         };
-        Self { point, is_unconfirmed: manifest.is_unconfirmed(), is_certain, is_ordered: manifest.is_ordered(point) }
+        let has_evidence = manifest.get_time_evidence(point).is_some();
+        Self {
+            has_evidence,
+            point,
+            is_unconfirmed: manifest.is_unconfirmed(),
+            is_certain,
+            is_ordered: manifest.is_ordered(point),
+        }
     }
 }
 
@@ -64,8 +86,7 @@ async fn find_nearest_time(
     let distances = distances.filter(|(first, last, _)| *first.max(last) > 0);
     let mut names: Vec<_> = distances.map(|(first, last, name)| (first.min(last), name)).collect();
     names.sort_unstable();
-    let needs_order = requirement == Requirement::Ordered;
-    let max_count = if needs_order { MAX_ORDERED_MANIFEST_COUNT } else { MAX_MANIFEST_COUNT };
+    let max_count = if requirement == Requirement::Ordered { MAX_ORDERED_MANIFEST_COUNT } else { MAX_MANIFEST_COUNT };
     let reads = stream::iter(&names).take(max_count).map(|(_, name)| Manifest::read_object(archive, name));
     let mut results = reads.buffered(REQUEST_CONCURRENCY).enumerate();
     let mut candidates_by_distance: BTreeMap<i128, Vec<Candidate>> = BTreeMap::new();
@@ -79,8 +100,9 @@ async fn find_nearest_time(
         let unread_distance = names.get(index + 1).map_or(i128::MAX, |(distance, _)| *distance);
         while let Some(entry) = candidates_by_distance.first_entry().filter(|entry| *entry.key() < unread_distance) {
             let candidates = entry.remove();
-            let is_suitable = |candidate: &Candidate| candidate.is_certain && (candidate.is_ordered || !needs_order);
-            if !is_ambiguous(&candidates) && iterate_preferred(&candidates).all(is_suitable) {
+            if !is_ambiguous(&candidates)
+                && iterate_preferred(&candidates).all(|candidate| requirement.is_met_by(candidate))
+            {
                 return Some(candidates[0].point.unix_seconds);
             }
         }

@@ -12,12 +12,23 @@ const AMBIGUITY_MESSAGE: &str = "the backup has that second twice, because a clo
                                  cluster wrote to it; the state that was archived last applies";
 
 /// The operator's choice of a point.
-#[derive(Clone, Copy)]
-pub(crate) struct TimeChoice {
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TimeChoice {
     /// `None` selects the latest point.
     pub time: Option<u64>,
     /// An uncertain `time` gives warnings instead of an error.
     pub allow_uncertain: bool,
+    /// A point whose real-time order is not proven gives a warning instead of an error. `allow_uncertain` implies it.
+    pub allow_unordered: bool,
+    /// The id of the only history to select from, which need not be confirmed.
+    pub history: Option<String>,
+}
+
+impl TimeChoice {
+    pub(crate) fn allows_unordered(&self) -> bool {
+        self.allow_unordered || self.allow_uncertain
+    }
 }
 
 /// What the operator must know about the result of a job.
@@ -68,12 +79,16 @@ fn create_time_error(unix_seconds: u64, known_seconds: &BTreeSet<u64>, latest_se
     })
 }
 
-fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepted_times: Vec<u64>) -> BackupError {
-    let suggestion = match &Vec::from_iter(accepted_times.into_iter().map(format_unix_time))[..] {
+pub(crate) fn format_accepted_times(accepted_times: Vec<u64>) -> String {
+    match &Vec::from_iter(accepted_times.into_iter().map(format_unix_time))[..] {
         [] => "no nearby time is accepted".into(),
         [time] => format!("the nearest accepted time is {time}"),
         times => format!("the nearest accepted times are {}", times.join(" and ")),
-    };
+    }
+}
+
+fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepted_times: Vec<u64>) -> BackupError {
+    let suggestion = format_accepted_times(accepted_times);
     BackupError::Permanent(format!(
         "time={} is uncertain: {}; {suggestion}; add --allow-uncertain to use the chosen time anyway",
         format_unix_time(unix_seconds),
@@ -84,8 +99,8 @@ fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepte
 impl Selection {
     /// Selects the point of `time`, or else the latest of all. Manifests are ordered by their names, because a wall
     /// clock that was ahead has left points with future times. A confirmed history precedes an unconfirmed one.
-    pub async fn find_point(archive: &impl Archive, manifests: &ManifestSeconds, choice: TimeChoice) -> Result<Self> {
-        let TimeChoice { time, allow_uncertain } = choice;
+    pub async fn find_point(archive: &impl Archive, manifests: &ManifestSeconds, choice: &TimeChoice) -> Result<Self> {
+        let &TimeChoice { time, allow_uncertain, .. } = choice;
         let Some(&(_, latest_seconds)) = manifests.values().next_back() else {
             return Err(BackupError::Permanent("the source has no restorable backup".into()));
         };
@@ -118,7 +133,8 @@ impl Selection {
             let mut uncertainties = evidence.list_uncertainties(unix_seconds);
             uncertainties.extend(ambiguity);
             if time.is_some() && !allow_uncertain && !uncertainties.is_empty() {
-                let accepted_times = find_nearest_times(archive, manifests, unix_seconds, Requirement::Accepted).await;
+                let accepted_times =
+                    find_nearest_times(archive, manifests, unix_seconds, Requirement::from_choice(choice)).await;
                 return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
             }
             selection.diagnostics.warnings = uncertainties;
@@ -156,9 +172,9 @@ impl Selection {
         }
         if self.manifest.is_unconfirmed() {
             self.diagnostics.warnings.push(
-                "this history began after disks were copied or rolled back, and nobody had confirmed it with `coppice \
-                 backup start`, so it may be that of a copy; the seconds that a confirmed history has are \
-                 restorable with --time"
+                "this history began with another cluster key, or after disks were copied or rolled back, and nobody had \
+                 confirmed it with `coppice backup start` by that time, so it may be that of a copy; the seconds that a \
+                 confirmed history has are restorable with --time"
                     .into(),
             );
         }

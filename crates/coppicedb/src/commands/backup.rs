@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use coppicedb_api::Credentials;
 use coppicedb_backup::{
-    JobStatus, Location, Request, RestoreScope, S3Access, format_unix_ms, format_unix_time, parse_unix_time,
+    JobStatus, Location, Request, RestoreScope, S3Access, TimeChoice, format_unix_ms, format_unix_time, parse_unix_time,
 };
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -102,16 +102,34 @@ pub fn run_backup_command(command: BackupCommand, client: &ClientOptions) -> Res
 }
 
 #[derive(Args)]
+struct PointOptions {
+    /// Unix seconds or RFC 3339 [default: the latest restorable time]
+    #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
+    time: Option<u64>,
+    /// Accept a --time whose state the backup cannot prove within 10 s, and print the reasons as warnings; implies --allow-unordered
+    #[arg(long, env = "COPPICE_ALLOW_UNCERTAIN")]
+    allow_uncertain: bool,
+    /// Accept a time whose state can have the later of two unrelated writes and lack the earlier, and print a warning
+    #[arg(long, env = "COPPICE_ALLOW_UNORDERED")]
+    allow_unordered: bool,
+    /// Read only this history of the backup, even if it may be that of a copy; a refusal lists the histories
+    #[arg(long, env = "COPPICE_HISTORY", value_name = "ID")]
+    history: Option<String>,
+}
+
+impl From<PointOptions> for TimeChoice {
+    fn from(PointOptions { time, allow_uncertain, allow_unordered, history }: PointOptions) -> Self {
+        Self { time, allow_uncertain, allow_unordered, history }
+    }
+}
+
+#[derive(Args)]
 pub struct RestoreOptions {
     /// The destination of a backup
     #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
     source: String,
-    /// Unix seconds or RFC 3339 [default: the latest restorable time]
-    #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
-    time: Option<u64>,
-    /// Accept a --time whose state the backup cannot prove within 10 s, and print the reasons as warnings
-    #[arg(long, env = "COPPICE_ALLOW_UNCERTAIN")]
-    allow_uncertain: bool,
+    #[command(flatten)]
+    point: PointOptions,
     /// Text to append to the name of each table
     #[arg(long, env = "COPPICE_TABLE_SUFFIX", value_name = "TEXT", default_value = "", allow_hyphen_values = true)]
     table_suffix: String,
@@ -128,10 +146,11 @@ pub struct RestoreOptions {
 }
 
 pub fn restore_tables(options: RestoreOptions) -> Result<()> {
-    let RestoreOptions { source, time, allow_uncertain, table_suffix, tables, hash_keys, client, s3 } = options;
+    let RestoreOptions { source, point, table_suffix, tables, hash_keys, client, s3 } = options;
     let scope = RestoreScope { tables: tables.into_iter().collect(), hash_keys: hash_keys.into_iter().collect() };
-    let request = Request::Restore { source: s3.build_location(source)?, time, allow_uncertain, table_suffix, scope };
-    run_job(&client, &request, |job| {
+    let request =
+        Request::RestoreWithChoice { source: s3.build_location(source)?, choice: point.into(), table_suffix, scope };
+    run_job(&client, &request.into_compatible(), |job| {
         format!("Restored {} as of {}", format_count(job.table_count, "table", "tables"), format_job_time(job))
     })
 }
@@ -146,12 +165,8 @@ pub struct ExportOptions {
     /// The backup to read [default: this cluster's]
     #[arg(long, env = "COPPICE_SOURCE", value_name = "URL")]
     source: Option<String>,
-    /// Unix seconds or RFC 3339 [default: the latest restorable time]
-    #[arg(long, env = "COPPICE_TIME", value_name = "TIME", value_parser = parse_unix_time)]
-    time: Option<u64>,
-    /// Accept a --time whose state the backup cannot prove within 10 s, and print the reasons as warnings
-    #[arg(long, env = "COPPICE_ALLOW_UNCERTAIN")]
-    allow_uncertain: bool,
+    #[command(flatten)]
+    point: PointOptions,
     #[command(flatten)]
     client: ClientOptions,
     #[command(flatten)]
@@ -159,16 +174,15 @@ pub struct ExportOptions {
 }
 
 pub fn export_table(options: ExportOptions) -> Result<()> {
-    let ExportOptions { table, destination, source, time, allow_uncertain, client, s3 } = options;
+    let ExportOptions { table, destination, source, point, client, s3 } = options;
     let source = source.map(|url| s3.build_location(url)).transpose()?;
-    let request = Request::Export {
+    let request = Request::ExportWithChoice {
         source,
-        time,
-        allow_uncertain,
+        choice: point.into(),
         table: table.clone(),
         destination: s3.build_location(destination.clone())?,
     };
-    run_job(&client, &request, |job| {
+    run_job(&client, &request.into_compatible(), |job| {
         let destination = destination.trim_end_matches('/');
         let directory = job.directory.as_deref().unwrap_or_default();
         format!("Exported {table} as of {} to {destination}/{directory}", format_job_time(job))
@@ -247,8 +261,11 @@ pub(super) fn run_job(
     describe_result: impl Fn(&JobStatus) -> String,
 ) -> Result<()> {
     let client = AdminClient::from_options(options)?;
-    let status_request =
-        if matches!(request, Request::Export { .. }) { Request::ExportStatus } else { Request::JobStatus };
+    let status_request = if matches!(request, Request::Export { .. } | Request::ExportWithChoice { .. }) {
+        Request::ExportStatus
+    } else {
+        Request::JobStatus
+    };
     let job = poll_job(&client, &status_request, client.fetch_response(request)?, ENDPOINT_TIMEOUT)?;
     let item_line = job.item_count.map(|count| format!("\nItems written: {count}")).unwrap_or_default();
     let text = if options.json {

@@ -46,8 +46,8 @@ pub fn format_backup_status(status: &BackupStatus) -> String {
         text += &format!("WARNING: the expired objects of the backup are not deleted: {message}\n");
     }
     if status.is_unconfirmed && status.is_running {
-        text += "WARNING: the backup has started a new history, because disks were copied or rolled back; on a copy of a \
-                 cluster run `coppice backup stop`, and otherwise repeat `coppice backup start`\n";
+        text += "WARNING: the backup has started a new history, because disks were copied or rolled back, or the cluster \
+                 key is new; on a copy of a cluster run `coppice backup stop`, and otherwise repeat `coppice backup start`\n";
     }
     text
 }

@@ -77,6 +77,10 @@ impl Host for BackupHost<'_> {
         *MACHINE_ID
     }
 
+    fn get_key_fingerprint(&self) -> u64 {
+        self.0.get_shared_state().key_fingerprint
+    }
+
     fn get_directory_id(&self) -> u64 {
         self.0.get_shared_state().directory_id
     }

@@ -151,11 +151,12 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
         OperatorRequest::Backup(
             BackupRequest::Import { table, .. }
             | BackupRequest::IncrementalImport { table, .. }
-            | BackupRequest::Export { table, .. },
+            | BackupRequest::Export { table, .. }
+            | BackupRequest::ExportWithChoice { table, .. },
         ) => Some(table.clone()),
-        OperatorRequest::Backup(BackupRequest::Restore { scope, .. }) => {
-            Some(Vec::from_iter(scope.tables.clone()).join(","))
-        }
+        OperatorRequest::Backup(
+            BackupRequest::Restore { scope, .. } | BackupRequest::RestoreWithChoice { scope, .. },
+        ) => Some(Vec::from_iter(scope.tables.clone()).join(",")),
         OperatorRequest::Backup(_) | OperatorRequest::StreamArchive(_) => Some(String::new()),
         OperatorRequest::IndexCheck(_) | OperatorRequest::History(_) => None,
     }

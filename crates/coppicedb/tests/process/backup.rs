@@ -66,7 +66,10 @@ fn test_import_ignores_foreign_files_in_its_source() {
     start_backup(&cluster);
     wait_until_archived(&cluster);
     let (path, endpoint) = (cluster.sandbox.get_path("export"), format_endpoint(&cluster, 0));
-    cluster.sandbox.expect_success(&format!("export wallets --destination file://{} {endpoint}", path.display()));
+    cluster.sandbox.expect_success(&format!(
+        "export wallets --allow-unordered --destination file://{} {endpoint}",
+        path.display()
+    ));
     fs::create_dir(path.join(".snapshot")).unwrap();
     for name in [".DS_Store", "Icon\r", "._manifest-summary.json", ".snapshot/manifest-summary.json"] {
         fs::write(path.join(name), "").unwrap();
@@ -126,7 +129,8 @@ fn test_new_cluster_restores_a_backup_that_outlasted_an_outage_and_a_crash() {
     cluster.stop_supervisor();
 
     let mut new_cluster = Cluster::start_default();
-    let restore = format!("restore --source file://{} {}", path.display(), format_endpoint(&new_cluster, 2));
+    let restore =
+        format!("restore --allow-unordered --source file://{} {}", path.display(), format_endpoint(&new_cluster, 2));
     let command = new_cluster.sandbox.spawn_command(&restore);
     let mut client = new_cluster.create_client();
     let mut is_restored = || client.call_operation("DescribeTable", &json!({ "TableName": TABLE_NAME })).is_ok();
@@ -157,7 +161,7 @@ fn test_restore_names_a_damaged_or_missing_object_and_creates_no_table() {
     let endpoint = format_endpoint(&other_cluster, 0);
     sandbox
         .expect_failure(&format!("backup start --destination file://{} {endpoint}", path.display()), "another cluster");
-    let restore = format!("restore --source file://{} {endpoint}", path.display());
+    let restore = format!("restore --allow-unordered --source file://{} {endpoint}", path.display());
     for damaged_content in [content.iter().map(|byte| byte ^ 1).collect(), Vec::new()] {
         fs::write(&object, damaged_content).unwrap();
         sandbox.expect_failure(&restore, &format!("{name} is damaged"));
@@ -175,8 +179,11 @@ fn test_loaded_table_is_restorable_from_its_earliest_reported_time() {
     let cluster = Cluster::start_in(Sandbox::new(), "");
     let mut bank = Bank::start_load(|| cluster.create_client());
     bank.stop_load();
-    let restore =
-        format!("restore --source file://{} {}", start_backup(&cluster).display(), format_endpoint(&cluster, 0));
+    let restore = format!(
+        "restore --allow-unordered --source file://{} {}",
+        start_backup(&cluster).display(),
+        format_endpoint(&cluster, 0)
+    );
     wait_until_archived(&cluster);
     cluster.sandbox.expect_success(&format!("{restore} --table-suffix -copy"));
     wait_until_archived(&cluster);
@@ -214,7 +221,8 @@ fn test_trade_that_is_repeated_after_a_restore_applies_once() {
     wait_until_archived(&cluster);
 
     let new_cluster = Cluster::start_default();
-    let restore = format!("restore --source file://{} {}", path.display(), format_endpoint(&new_cluster, 0));
+    let restore =
+        format!("restore --allow-unordered --source file://{} {}", path.display(), format_endpoint(&new_cluster, 0));
     new_cluster.sandbox.expect_success(&restore);
     let mut client = new_cluster.create_client();
     for token in ["before-the-backup", "during-the-backup", "new"] {
@@ -242,7 +250,7 @@ fn test_deleted_table_and_one_hash_key_are_restored_beside_the_other_tables() {
     let table = json!({ "TableName": "wallets" });
     wait_until("the table is deleted", || client.call_operation("DescribeTable", &table).is_err());
 
-    let restore = format!("restore --source file://{} --time {time} --table wallets", path.display());
+    let restore = format!("restore --allow-unordered --source file://{} --time {time} --table wallets", path.display());
     let run_restore = |flags: &str| cluster.query_json(0, &format!("{restore} {flags}"))["item_count"].clone();
     assert_eq!(run_restore(""), 2);
     assert_eq!(client.call_operation("Scan", &table).unwrap()["Count"], 2);

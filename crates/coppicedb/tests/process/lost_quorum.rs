@@ -107,7 +107,9 @@ fn test_lost_groups_are_recovered_from_a_lagging_node_and_the_backup_follows() {
     let check_index = format!("admin check-index items ids {endpoint}");
     wait_until("the index is equal to its table", || cluster.sandbox.run_command(&check_index).status.success());
     wait_until_archived(&cluster, 0);
-    cluster.sandbox.expect_success(&format!("restore --source {archive_url} --table-suffix _restored {endpoint}"));
+    cluster.sandbox.expect_success(&format!(
+        "restore --allow-unordered --source {archive_url} --table-suffix _restored {endpoint}"
+    ));
     assert_eq!(scan_ids(&cluster, "items_restored"), (0..10).chain(20..30).collect());
     client.assert_no_stream("items_restored");
     client.call_operation("DeleteTable", &json!({"TableName": "items"})).unwrap();

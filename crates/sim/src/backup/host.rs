@@ -114,10 +114,14 @@ pub(super) struct SimulatedHost {
     pub has_distinct_directories: Rc<Cell<bool>>,
     /// The id of every machine.
     pub machine_id: Rc<Cell<Option<u64>>>,
+    /// The fingerprint of the cluster key.
+    pub key_fingerprint: Rc<Cell<u64>>,
     /// Replaces the size that each node reports of its item cache.
     pub cache_limit_bytes: Rc<Cell<Option<u64>>>,
     /// Delays each `Ping` to the controller, with which a node asks for the current map.
     pub controller_ping_delay: Rc<Cell<Option<Duration>>>,
+    /// Fails each `Probe`, so that no point is ordered.
+    pub refuses_pauses: Rc<Cell<bool>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -145,8 +149,10 @@ impl SimulatedHost {
             directory_id: Rc::default(),
             has_distinct_directories: Rc::default(),
             machine_id: Rc::new(Cell::new(Some(0))),
+            key_fingerprint: Rc::default(),
             cache_limit_bytes: Rc::default(),
             controller_ping_delay: Rc::default(),
+            refuses_pauses: Rc::default(),
             instance: Default::default(),
         }
     }
@@ -227,6 +233,10 @@ impl Host for SimulatedHost {
         self.machine_id.get()
     }
 
+    fn get_key_fingerprint(&self) -> u64 {
+        self.key_fingerprint.get()
+    }
+
     fn get_directory_id(&self) -> u64 {
         let process_id = self.get_map().nodes.get(&self.get_node_id()).map(|node| node.process_id);
         let process_id = process_id.filter(|_| self.has_distinct_directories.get()).unwrap_or_default();
@@ -246,6 +256,13 @@ impl Host for SimulatedHost {
             && matches!(**call, ArchiveRequest::Ping)
         {
             simulation.sleep_for(delay).await;
+        }
+        if self.refuses_pauses.get()
+            && let ClientRequest::Job(job) = &request
+            && let JobRequest::Call { request: GroupRequest::Archive(call), .. } = &**job
+            && matches!(**call, ArchiveRequest::Probe)
+        {
+            return Err(ClientError::Unknown("the test refuses pauses".into()));
         }
         let (sender, receiver) = oneshot::channel();
         let input = Input::Request {

@@ -162,6 +162,12 @@ impl BackupCheck {
     /// Checks a restore of the first restorable second from `time` on.
     async fn check_restore(&self, mut time: u64, table_suffix: &str) -> Result<()> {
         let job = loop {
+            // Default flags must give an ordered state or a refusal, after which the other checks still apply.
+            if self.execute_request(build_restore(Some(time), table_suffix, false)).await.is_ok() {
+                let job = self.wait_for_job().await?;
+                ensure!(!job.is_order_unverified, "a restore with default flags has an unverified order: {job:?}");
+                break job;
+            }
             match self.restore_tables(Some(time), table_suffix).await? {
                 Some(job) => break job,
                 None => self.check_gap(time).await?,

@@ -52,7 +52,7 @@ fn extract_archive(sandbox: &Sandbox, names: &[&str]) -> Expected {
 
 fn format_restore(sandbox: &Sandbox, time: u64) -> String {
     let source = format!("--source file://{}", sandbox.get_path("archive").display());
-    format!("restore {source} --time {time} --table-suffix -{time} --endpoint {}", sandbox.get_url(0))
+    format!("restore {source} --allow-unordered --time {time} --table-suffix -{time} --endpoint {}", sandbox.get_url(0))
 }
 
 fn assert_tables(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>, expected_attribute: Value) {

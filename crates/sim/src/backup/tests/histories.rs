@@ -283,3 +283,70 @@ fn test_rolling_replacement_of_disks_starts_no_new_history_and_hides_no_copy() {
         });
     }
 }
+
+#[test]
+fn test_block_level_copy_with_a_new_key_does_not_continue_the_backup() {
+    check_copy_at_the_same_addresses(|check, id| check.host.key_fingerprint.set(id));
+}
+
+impl BackupCheck {
+    /// Makes the cluster forget its backup, so that it restores like a new one.
+    async fn forget_backup(&self) -> Result<()> {
+        self.execute_request(Request::BackupStop).await?;
+        self.sleep_seconds(5).await;
+        let mut write = self.copy_state("backup").await?;
+        write.action.kind = coppicedb_model::WriteKind::Delete;
+        self.simulation.write_item(write).await.map(drop)
+    }
+
+    /// Puts the hash key 1, restarts with a new cluster key, puts 2, and returns the first second that has both.
+    async fn change_cluster_key(&self) -> Result<u64> {
+        self.put_item(1).await?;
+        self.wait_until_archived().await?;
+        self.restart_cluster(|| self.host.key_fingerprint.set(1)).await;
+        self.sleep_seconds(5).await;
+        self.put_item(2).await?;
+        let time = self.pass_second().await;
+        ensure!(self.wait_until_archived().await?.is_unconfirmed, "the new key has started no history");
+        Ok(time)
+    }
+}
+
+#[test]
+fn test_other_cluster_restores_an_unconfirmed_history_only_by_its_id() {
+    run_test(async |check| {
+        let time = check.change_cluster_key().await?;
+        check.forget_backup().await?;
+        let mut error = String::new();
+        for time in [Some(time), None] {
+            error = check.restore_tables(time, "-refused").await.err().context("the history is accepted")?.to_string();
+            ensure!(error.contains("may be that of a copy"), "error={error}");
+        }
+        let ids = error.lines().skip(1).filter_map(|line| Some(String::from(line.split_whitespace().nth(1)?)));
+        let ids: Vec<_> = ids.collect();
+        ensure!(ids.len() == 2, "error={error}");
+        for (id, expected_keys) in ids.into_iter().zip([&[1, 2][..], &[1]]) {
+            check.restore_choice(TimeChoice { history: Some(id.clone()), ..TimeChoice::default() }, &id).await?;
+            check.check_items(&format!("{TABLE_NAME}{id}"), expected_keys).await?;
+        }
+        let choice = TimeChoice { history: Some("missing".into()), ..TimeChoice::default() };
+        let error = check.restore_choice(choice, "-missing").await.err().context("the id is accepted")?;
+        ensure!(error.to_string().contains("has no history"), "error={error}");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_confirmation_after_a_key_rotation_covers_the_earlier_seconds_and_a_power_loss() {
+    run_test(async |check| {
+        let time = check.change_cluster_key().await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.wait_for_backup(|status| !status.is_unconfirmed).await?;
+        check.restart_cluster(|| ()).await;
+        check.put_item(3).await?;
+        ensure!(!check.wait_until_archived().await?.is_unconfirmed, "a power loss has started a history");
+        check.forget_backup().await?;
+        check.check_restored_items(Some(time), &[1, 2]).await?;
+        check.check_restored_items(None, &[1, 2, 3]).await.map(drop)
+    });
+}

@@ -7,7 +7,7 @@ use coppicedb_protocol::{ItemWrite, JOB_TABLE_NAME, ReturnedItems};
 
 impl BackupCheck {
     /// Returns a write that restores the current value of the state `name`.
-    async fn copy_state(&self, name: &str) -> Result<ItemWrite> {
+    pub(super) async fn copy_state(&self, name: &str) -> Result<ItemWrite> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, name.as_bytes(), &[]);
         let item = self.simulation.read_items([key.clone()]).await.context("the read failed")?.remove(0);
         let action = WriteAction { kind: item.map_or(WriteKind::Delete, WriteKind::Put), condition: None };

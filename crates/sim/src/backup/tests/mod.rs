@@ -23,7 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, Request};
+use coppicedb_backup::{BackupConfig, BackupError, BackupStatus, JobStatus, Request, TimeChoice};
 use coppicedb_controller::AdminRequest;
 use coppicedb_model::TableId;
 use coppicedb_partition::PartitionConfig;
@@ -95,6 +95,12 @@ fn run_test_with_profile(
         simulation.run_phase("test", timeout, phase).await
     });
     assert_eq!(report.failure, None);
+}
+
+/// Returns the times that the `error` of a refused restore suggests.
+fn parse_accepted_times(error: &str) -> Vec<u64> {
+    let words = error.split_once("nearest accepted").unwrap_or_default().1.split([' ', ';']);
+    words.filter_map(|word| coppicedb_backup::parse_unix_time(word).ok()).collect()
 }
 
 impl BackupCheck {
@@ -203,6 +209,22 @@ impl BackupCheck {
         Ok(())
     }
 
+    /// Like [`Self::start_restore`], with `--allow-unordered`.
+    async fn start_unordered_restore(&self, time: u64, table_suffix: &str) -> Result<()> {
+        let choice = TimeChoice { time: Some(time), allow_unordered: true, ..TimeChoice::default() };
+        let (source, table_suffix) = (build_location(), table_suffix.into());
+        self.execute_request(Request::RestoreWithChoice { source, choice, table_suffix, scope: Default::default() })
+            .await?;
+        Ok(())
+    }
+
+    async fn restore_choice(&self, choice: TimeChoice, table_suffix: &str) -> Result<JobStatus> {
+        let (source, table_suffix) = (build_location(), table_suffix.into());
+        self.execute_request(Request::RestoreWithChoice { source, choice, table_suffix, scope: Default::default() })
+            .await?;
+        self.wait_for_job().await
+    }
+
     /// Checks that a restore of `time` is refused for `reason` and starts no job. Returns the times that the error suggests.
     async fn check_refusal(&self, time: u64, reason: &str) -> Result<Vec<u64>> {
         let fetch_job = async || anyhow::Ok(format!("{:?}", self.execute_request(Request::JobStatus).await?));
@@ -211,14 +233,23 @@ impl BackupCheck {
         let error = result.err().with_context(|| format!("time={time} is accepted"))?.to_string();
         ensure!(error.contains(reason) && error.contains("--allow-uncertain"), "error={error}");
         ensure!(fetch_job().await? == previous_job, "the refused restore has started a job");
-        let words = error.split_once("nearest accepted").unwrap_or_default().1.split([' ', ';']);
-        Ok(words.filter_map(|word| coppicedb_backup::parse_unix_time(word).ok()).collect())
+        Ok(parse_accepted_times(&error))
     }
 
     /// Restores all tables of `time`, and returns the copy of [`TABLE_NAME`] if it has exactly `expected_keys`.
     async fn check_restored_items(&self, time: Option<u64>, expected_keys: &[u64]) -> Result<Arc<TableRecord>> {
         let table_suffix = format!("-{}", time.unwrap_or(0));
         self.start_restore(time, &table_suffix).await?;
+        self.check_restore_result(&table_suffix, expected_keys).await
+    }
+
+    /// Like [`Self::check_restored_items`], with `--allow-unordered`.
+    async fn check_unordered_items(&self, time: u64, expected_keys: &[u64]) -> Result<Arc<TableRecord>> {
+        self.start_unordered_restore(time, &format!("-{time}")).await?;
+        self.check_restore_result(&format!("-{time}"), expected_keys).await
+    }
+
+    async fn check_restore_result(&self, table_suffix: &str, expected_keys: &[u64]) -> Result<Arc<TableRecord>> {
         let job = self.wait_for_job().await?;
         ensure!(job.omitted_tables.is_empty(), "omitted_tables={:?}", job.omitted_tables);
         let name = format!("{TABLE_NAME}{table_suffix}");

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::workloads::{TimedWrite, check_real_time_order};
+use coppicedb_backup::RestoreScope;
 use coppicedb_protocol::{ArchiveRequest, ClientRequest, GroupRequest, JobRequest, MAX_WRITE_PAUSE, Timestamp};
 use futures::future::RemoteHandle;
 use std::{cell::RefCell, rc::Rc};
@@ -95,6 +96,80 @@ fn test_group_without_a_quorum_delays_no_other_write_and_its_seconds_are_reporte
         ensure!(job.is_order_unverified && job.nearest_ordered_time.is_some(), "job={job:?}");
         let job = check.restore_tables(job.nearest_ordered_time, "-ordered").await?.context("the time is in a gap")?;
         ensure!(!job.is_order_unverified, "job={job:?}");
+        Ok(())
+    });
+}
+
+impl BackupCheck {
+    /// Returns a second without a pause, around which `writers` write. They are stopped afterwards.
+    async fn pass_unordered_second(&self, writers: Vec<(GroupId, RemoteHandle<()>)>) -> Result<u64> {
+        self.sleep_seconds(3).await;
+        self.host.refuses_pauses.set(true);
+        self.sleep_seconds(6).await;
+        let time = self.pass_second().await;
+        self.sleep_seconds(6).await;
+        drop(writers);
+        self.wait_until_archived().await?;
+        Ok(time)
+    }
+}
+
+#[test]
+fn test_unordered_second_among_writes_is_restored_only_with_its_flag() {
+    run_test(async |check| {
+        let writes = Writes::default();
+        let writers = vec![check.start_writer("first", &writes).await?, check.start_writer("second", &writes).await?];
+        let time = Some(check.pass_unordered_second(writers).await?);
+        let (table, destination) = (String::from("first"), build_location());
+        let export = Request::Export { source: None, time, allow_uncertain: false, table, destination };
+        let mut accepted_time = None;
+        for request in [build_restore(time, "-refused", false), export] {
+            let error = check.execute_request(request).await.err().context("the time is accepted")?.to_string();
+            ensure!(error.contains("is not ordered") && error.contains("--allow-unordered"), "error={error}");
+            let mut words = error.split_once("nearest accepted").unwrap_or_default().1.split([' ', ';']);
+            accepted_time = words.find_map(|word| coppicedb_backup::parse_unix_time(word).ok());
+        }
+        check.start_restore(Some(accepted_time.context("no time is suggested")?), "-suggested").await?;
+        ensure!(!check.wait_for_job().await?.is_order_unverified, "the suggested time is not ordered");
+        let choice = TimeChoice { time, allow_unordered: true, ..TimeChoice::default() };
+        ensure!(check.restore_choice(choice, "-allowed").await?.is_order_unverified, "the job has no warning");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_latest_second_is_refused_if_it_is_unordered_and_follows_writes() {
+    run_test(async |check| {
+        let _writer = check.start_writer("first", &Writes::default()).await?;
+        check.pass_unordered_second(Vec::new()).await?;
+        let error = check.start_restore(None, "-refused").await.err().context("the time is accepted")?.to_string();
+        ensure!(error.contains("the latest time=") && error.contains("nearest accepted time is"), "error={error}");
+        Ok(())
+    });
+}
+
+/// No second is ordered in a cluster of over 2,048 groups.
+#[test]
+fn test_unordered_second_is_accepted_if_its_tables_have_no_write_on_one_side() {
+    run_test(async |check| {
+        check.host.refuses_pauses.set(true);
+        let _writer = check.start_writer("other", &Writes::default()).await?;
+        check.sleep_seconds(10).await;
+        let mut times = vec![check.pass_second().await];
+        check.put_item(1).await?;
+        times.push(check.pass_second().await + 1);
+        check.sleep_seconds(10).await;
+        check.wait_until_archived().await?;
+        for (time, expected_keys) in [(Some(times[0]), &[][..]), (Some(times[1]), &[1]), (None, &[1])] {
+            let table_suffix = format!("-{}", time.unwrap_or(0));
+            let scope = RestoreScope { tables: [TABLE_NAME.into()].into(), ..RestoreScope::default() };
+            let (source, name) = (build_location(), format!("{TABLE_NAME}{table_suffix}"));
+            check
+                .execute_request(Request::Restore { source, time, allow_uncertain: false, table_suffix, scope })
+                .await?;
+            ensure!(!check.wait_for_job().await?.is_order_unverified, "time={time:?} has a warning");
+            check.check_items(&name, expected_keys).await?;
+        }
         Ok(())
     });
 }

@@ -58,7 +58,7 @@ fn test_second_with_a_table_change_has_the_write_that_preceded_it() {
             }
             let gaps = check.wait_until_archived().await?.gaps;
             ensure!(gaps.is_empty(), "offset_ms={offset_ms} has left gaps={gaps:?}");
-            check.start_restore(Some(time), "-copy").await?;
+            check.start_unordered_restore(time, "-copy").await?;
             let job = check.wait_for_job().await?;
             ensure!(job.omitted_tables.is_empty() && job.is_order_unverified == (offset_ms < 100), "job={job:?}");
             let name = format!("{TABLE_NAME}-copy");
@@ -84,7 +84,7 @@ fn test_second_with_a_table_deletion_in_each_try_has_the_write_that_preceded_the
         check.delete_table("other").await?;
         let gaps = check.wait_until_archived().await?.gaps;
         ensure!(gaps.is_empty(), "gaps={gaps:?}");
-        check.start_restore(Some(time), "-copy").await?;
+        check.start_unordered_restore(time, "-copy").await?;
         let job = check.wait_for_job().await?;
         ensure!(job.is_order_unverified, "job={job:?}");
         if check.find_table("source-copy").await?.is_none() {
@@ -102,7 +102,7 @@ fn test_second_with_a_new_table_has_the_write_that_preceded_it() {
         check.put_item(1).await?;
         check.simulation.create_table("later").await?;
         ensure!(check.wait_until_archived().await?.gaps.is_empty());
-        check.check_restored_items(Some(time), &[]).await?;
+        check.check_unordered_items(time, &[]).await?;
         ensure!(check.find_table(&format!("later-{time}")).await?.is_none(), "time={time} has the later table");
         Ok(())
     });
@@ -203,7 +203,7 @@ fn test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restar
             ensure!(check.find_coordinator()? != survivor, "survivor_rank={survivor_rank} is the coordinator");
             ensure!(gaps.is_empty(), "survivor_rank={survivor_rank} has left gaps={gaps:?}");
             for (time, item_count) in times.into_iter().zip(1..) {
-                check.check_restored_items(Some(time), &Vec::from_iter(0..item_count)).await?;
+                check.check_unordered_items(time, &Vec::from_iter(0..item_count)).await?;
             }
             Ok(())
         });
@@ -273,9 +273,10 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: boo
         machines[1 + restarted_count..].iter().for_each(|&index| simulation.get_world().start_process(index));
         simulation.wait_until_replicated(None).await;
         for (time, is_expected, may_be_uncertain) in times {
-            if let Err(error) = check.start_restore(Some(time), &format!("-{time}")).await {
+            if let Err(error) = check.start_unordered_restore(time, &format!("-{time}")).await {
                 ensure!(may_be_uncertain, "time={time}, first_certain_time={first_certain_time}: {error}");
-                let accepted_times = check.check_refusal(time, "a group did not answer").await?;
+                check.check_refusal(time, "a group did not answer").await?;
+                let accepted_times = parse_accepted_times(&error.to_string());
                 ensure!(accepted_times.last() <= Some(&first_certain_time), "accepted_times={accepted_times:?}");
                 check.execute_request(build_restore(Some(time), &format!("-{time}"), true)).await?;
             }
