@@ -163,9 +163,11 @@ pub async fn execute_request(host: &impl Host, request: Request) -> Result<Respo
             plan_export(host, source, choice, &table, destination, &mut status).await?
         }
         Request::Import { source, table, key_schema, format } => {
-            plan_import(host, source, format, table, key_schema).await?
+            plan_import(host, source, format, table, key_schema, &mut status).await?
         }
-        Request::IncrementalImport { source, table } => plan_incremental_import(host, source, table).await?,
+        Request::IncrementalImport { source, table } => {
+            plan_incremental_import(host, source, table, &mut status).await?
+        }
         Request::Export { source, time, allow_uncertain, table, destination } => {
             plan_export(
                 host,

@@ -131,9 +131,19 @@ impl ObjectArchive {
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
                 BackupError::Permanent(format!("{url}: {error}"))
             }
+            _ if is_access_denied(&error) => BackupError::Permanent(format!("{url}: {error}")),
             _ => BackupError::Transient(format!("{url}: {error}")),
         })
     }
+}
+
+/// The library reports the refusal of a file as a generic error.
+fn is_access_denied(error: &Error) -> bool {
+    let is_local = matches!(error, Error::Generic { store: "LocalFileSystem", .. });
+    let mut causes = std::iter::successors(std::error::Error::source(error), |cause| cause.source());
+    is_local
+        && causes
+            .any(|cause| cause.downcast_ref().map(std::io::Error::kind) == Some(std::io::ErrorKind::PermissionDenied))
 }
 
 impl Archive for ObjectArchive {
@@ -154,6 +164,13 @@ impl Archive for ObjectArchive {
     }
 
     async fn get_object(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
+        let is_number = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+        let suffix = name.rsplit('/').next().and_then(|file_name| file_name.split_once('#'));
+        if matches!(self.listing_root, ListingRoot::Directory(_)) && suffix.is_some_and(|(_, text)| is_number(text)) {
+            let message =
+                format!("cannot read {name:?}, because `#` and a number mark an unfinished upload; rename it");
+            return Err(BackupError::Permanent(message));
+        }
         let offset = range.as_ref().map(|range| range.start);
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let start_download = async move |store: Arc<dyn ObjectStore>, path| match store.get_opts(&path, options).await {
@@ -247,6 +264,26 @@ mod tests {
         fs::write(&path, "").unwrap();
         (0..2).for_each(|_| RUNTIME.block_on(archive.delete_object("object#1")).unwrap());
         assert!(!path.exists());
+    }
+
+    #[test]
+    fn test_file_that_no_retry_can_read_fails_permanently() {
+        let (directory, archive) = open_temporary_archive();
+        fs::write(directory.path().join("players#2"), "id").unwrap();
+        let error = RUNTIME.block_on(archive.get_object("players#2", None)).unwrap_err();
+        assert!(matches!(error, BackupError::Permanent(_)), "error={error:?}");
+        // Root can read any file, so the library's error is built here.
+        for (kind, is_permanent) in
+            [(std::io::ErrorKind::PermissionDenied, true), (std::io::ErrorKind::TimedOut, false)]
+        {
+            let error = Error::Generic { store: "LocalFileSystem", source: Box::new(std::io::Error::from(kind)) };
+            let request = archive.run_request::<(), _>("players.csv", Duration::from_secs(60), async |_, _| Err(error));
+            assert_eq!(
+                matches!(RUNTIME.block_on(request), Err(BackupError::Permanent(_))),
+                is_permanent,
+                "kind={kind:?}"
+            );
+        }
     }
 
     const HEADERS: &str = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nLast-Modified: Fri, 08 Jan 2027 12:00:00 GMT\r\n";

@@ -266,7 +266,12 @@ pub(super) fn run_job(
     } else {
         Request::JobStatus
     };
-    let job = poll_job(&client, &status_request, client.fetch_response(request)?, ENDPOINT_TIMEOUT)?;
+    let job: JobStatus = client.fetch_response(request)?;
+    if matches!(request, Request::Import { .. }) {
+        // An import can take hours, and its warning can call for another export.
+        job.diagnostics.warnings.iter().for_each(|warning| eprintln!("WARNING: {warning}"));
+    }
+    let job = poll_job(&client, &status_request, job, ENDPOINT_TIMEOUT)?;
     let item_line = job.item_count.map(|count| format!("\nItems written: {count}")).unwrap_or_default();
     let text = if options.json {
         serde_json::to_string(&job)?

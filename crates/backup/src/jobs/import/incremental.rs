@@ -11,8 +11,11 @@ use crate::cluster::state::open_state_table;
 use crate::format::block::divide_into_batches;
 use crate::jobs::dynamodb_format::{Export, ExportKind, Summary, read_export};
 use crate::jobs::job::{JobKind, Progress};
-use crate::{BackupError, Host, Location, Result};
-use coppicedb_model::{Condition, Item, Key, TableId, WriteAction, WriteKind, build_key};
+use crate::{BackupError, Host, JobStatus, Location, Result};
+use coppicedb_model::{
+    Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Item, Key, KeySchema, TableId, WriteAction,
+    WriteKind, build_key,
+};
 use coppicedb_protocol::{
     CallIdentity, ClientRequest, ClientResponse, ItemWrite, ReturnedItems, TableChange, TableRecord, TransactionResult,
     WriteTransaction,
@@ -44,6 +47,22 @@ fn parse_time(text: Option<&String>) -> Result<OffsetDateTime, String> {
     OffsetDateTime::parse(text, &Rfc3339).map_err(|_| format!("time={text:?} is not in RFC 3339"))
 }
 
+/// Returns a warning if `time`, from which the next export must start, is not a whole second.
+fn explain_fractional_time(time: &String) -> Option<String> {
+    (parse_time(Some(time)).ok()?.nanosecond() != 0).then(|| {
+        format!(
+            "an incremental export that follows must start at exactly {time}, but boto3 and the AWS CLI can drop that \
+             fraction of a second; request it with an SDK that sends milliseconds, or else repeat the full export and \
+             its import, with whole seconds in ExportTime and in each ExportToTime"
+        )
+    })
+}
+
+/// Returns a warning if common tools cannot request the export that follows a table with `tags`.
+pub(super) fn check_time_tag(tags: &BTreeMap<String, String>) -> Option<String> {
+    explain_fractional_time(tags.get(TIME_TAG)?)
+}
+
 /// Fails unless the export with `summary` takes a table with `tags` to the state of its end. Returns false if the table
 /// has that state already.
 fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Result<bool, String> {
@@ -68,9 +87,8 @@ fn check_continuity(tags: &BTreeMap<String, String>, summary: &Summary) -> Resul
         return Ok(false);
     }
     if parse_time(summary.export_from_time.as_ref())? != parse_time(Some(table_time))? {
-        return Err(format!(
-            "the export does not start at {table_time}, so it can lack changes; export again from that time"
-        ));
+        let remedy = explain_fractional_time(table_time).unwrap_or("export again from that time".into());
+        return Err(format!("the export does not start at {table_time}, so it can lack changes; {remedy}"));
     }
     Ok(true)
 }
@@ -101,10 +119,16 @@ async fn read_next_export(
     Ok((table, export))
 }
 
-pub(crate) async fn plan_incremental_import(host: &impl Host, source: Location, table_name: String) -> Result<JobKind> {
+pub(crate) async fn plan_incremental_import(
+    host: &impl Host,
+    source: Location,
+    table_name: String,
+    status: &mut JobStatus,
+) -> Result<JobKind> {
     let (parent_url, export_id) = source.url.trim_end_matches('/').rsplit_once('/').unwrap_or_default();
     let (parent, export_id) = (Location { url: parent_url.into(), ..source.clone() }, String::from(export_id));
-    let (table, _) = read_next_export(host, &parent, &export_id, &table_name).await?;
+    let (table, export) = read_next_export(host, &parent, &export_id, &table_name).await?;
+    status.diagnostics.warnings.extend(export.summary.export_to_time.as_ref().and_then(explain_fractional_time));
     Ok(JobKind::IncrementalImport(IncrementalImport { parent, export_id, table_name, table_id: table.id }))
 }
 
@@ -130,7 +154,12 @@ impl Fence {
         create_write(key, create_kind(&name), Some(condition.expect("the text is valid")))
     }
 
-    pub(super) async fn apply_changes(self, host: &impl Host, changes: Vec<(Key, Option<Item>)>) -> Result<()> {
+    pub(super) async fn apply_changes(
+        self,
+        host: &impl Host,
+        key_schema: &KeySchema,
+        changes: Vec<(Key, Option<Item>)>,
+    ) -> Result<()> {
         if changes.windows(2).any(|pair| pair[0].0 == pair[1].0) {
             return Err(BackupError::Permanent("the export has two changes of one item".into()));
         }
@@ -139,29 +168,89 @@ impl Fence {
             item.as_ref().map_or(0, |item| item.as_bytes().len() as u64).max(min_bytes)
         };
         let batches = divide_into_batches(changes, MAX_TRANSACTION_BYTES, measure_change).into_iter().enumerate();
-        let commits =
-            stream::iter(batches).map(|(index, batch)| self.commit_batch(host, index % FENCES_PER_TASK, batch));
+        let commits = stream::iter(batches)
+            .map(|(index, batch)| self.commit_batch(host, key_schema, index % FENCES_PER_TASK, batch));
         commits.buffered(FENCES_PER_TASK).try_collect().await
     }
 
-    async fn commit_batch(self, host: &impl Host, index: usize, changes: Vec<(Key, Option<Item>)>) -> Result<()> {
-        let convert_change =
-            |(key, item): (Key, Option<Item>)| create_write(key, item.map_or(WriteKind::Delete, WriteKind::Put), None);
-        let check = self.build_write(index, |_| WriteKind::Check);
-        let writes: Vec<_> = changes.into_iter().map(convert_change).chain([check]).collect();
-        let create_request = |call: CallIdentity| {
-            let (ledger_key, writes, upload_duration) = (call.build_ledger_key(), writes.clone(), Duration::ZERO);
-            ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes, upload_duration })
+    /// A put is refused if its item has an invalid index key. An update can keep one from before the index existed, so each
+    /// refused put is repeated as an update.
+    async fn commit_batch(
+        self,
+        host: &impl Host,
+        key_schema: &KeySchema,
+        index: usize,
+        changes: Vec<(Key, Option<Item>)>,
+    ) -> Result<()> {
+        let convert_change = |(key, item): &(Key, Option<Item>)| {
+            create_write(key.clone(), item.clone().map_or(WriteKind::Delete, WriteKind::Put), None)
         };
-        match execute_call(host, create_request).await? {
-            ClientResponse::Transaction(TransactionResult::Committed(_)) => Ok(()),
-            ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
-                let failure = rejections.into_iter().flatten().next().map(|rejection| rejection.failure.to_string());
-                Err(BackupError::Permanent(format!("a change is refused: {}", failure.unwrap_or_default())))
-            }
-            _ => Err(create_response_error()),
+        let check = self.build_write(index, |_| WriteKind::Check);
+        let mut writes: Vec<_> = changes.iter().map(convert_change).chain([check]).collect();
+        loop {
+            let create_request = |call: CallIdentity| {
+                let (ledger_key, writes, upload_duration) = (call.build_ledger_key(), writes.clone(), Duration::ZERO);
+                ClientRequest::Transaction(WriteTransaction { ledger_key, digest: 0, call, writes, upload_duration })
+            };
+            let rejections = match execute_call(host, create_request).await? {
+                ClientResponse::Transaction(TransactionResult::Committed(_)) => return Ok(()),
+                ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => rejections,
+                _ => return Err(create_response_error()),
+            };
+            let rejection = rejections.into_iter().enumerate().find_map(|(index, rejection)| Some((index, rejection?)));
+            let (write_index, rejection) = rejection.ok_or_else(create_response_error)?;
+            let Some((key, Some(item))) = changes.get(write_index) else {
+                return Err(BackupError::Permanent(format!("a change is refused: {}", rejection.failure)));
+            };
+            let key_attributes = key_schema.extract_key(item);
+            let kind = match writes[write_index].action.kind {
+                WriteKind::Put(_) => {
+                    read_item(host, key).await?.and_then(|old| build_update(&key_attributes, &old, item))
+                }
+                _ => None,
+            };
+            writes[write_index].action.kind = kind.ok_or_else(|| {
+                BackupError::Permanent(format!(
+                    "the change of key={} is refused: {}; if an index refuses it, delete that index, repeat the import, and \
+                     add the index after the last one",
+                    key_attributes.to_json(),
+                    rejection.failure
+                ))
+            })?;
         }
     }
+}
+
+async fn read_item(host: &impl Host, key: &Key) -> Result<Option<Item>> {
+    match execute_call(host, |call| ClientRequest::Read([key.clone()].into(), call.try_number)).await? {
+        ClientResponse::Items(items) => Ok(items.into_iter().next().flatten()),
+        _ => Err(create_response_error()),
+    }
+}
+
+/// Returns the update that turns `old_item` into `new_item`, unless it exceeds the limits of an expression. It is idempotent.
+fn build_update(key_attributes: &Item, old_item: &Item, new_item: &Item) -> Option<WriteKind> {
+    let set = new_item.iterate_attributes().filter(|&(name, value)| old_item.get_attribute(name) != Some(value));
+    let removed = old_item.iterate_attributes().filter(|(name, _)| new_item.get_attribute(name).is_none());
+    let attributes = set.map(|(name, value)| (name, Some(value))).chain(removed.map(|(name, _)| (name, None)));
+    let attributes: Vec<_> = attributes
+        .enumerate()
+        .map(|(index, (name, value))| (format!("#{index}"), name, format!(":{index}"), value))
+        .collect();
+    let names = ExpressionNames::from_entries(attributes.iter().map(|(placeholder, name, ..)| (&**placeholder, *name)));
+    let values = attributes.iter().filter_map(|(.., placeholder, value)| Some((&**placeholder, (*value)?)));
+    let values = ExpressionValues::from_entries(values);
+    let (mut assignments, mut removals) = (Vec::new(), Vec::new());
+    for (name_placeholder, _, value_placeholder, value) in &attributes {
+        match value {
+            Some(_) => assignments.push(format!("{name_placeholder}={value_placeholder}")),
+            None => removals.push(name_placeholder.clone()),
+        }
+    }
+    let clauses = [("SET", assignments), ("REMOVE", removals)].into_iter().filter(|(_, actions)| !actions.is_empty());
+    let text = Vec::from_iter(clauses.map(|(keyword, actions)| format!("{keyword} {}", actions.join(",")))).join(" ");
+    let mut binder = ExpressionBinder::new(Some(&names), Some(&values));
+    binder.bind_update((!text.is_empty()).then_some(&text), key_attributes).ok().map(WriteKind::Update)
 }
 
 /// Precedes the end of the job `job_id`, whether it has succeeded or failed. No task of it can write afterwards.
@@ -207,4 +296,21 @@ pub(crate) async fn apply_export(
     let files = files.into_iter().map(|(object, file)| (object, Some(file))).collect();
     import_files(host, parent, files, (table_id, &table.key_schema), choose_target, progress).await?;
     set_tag(TIME_TAG).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_time_with_a_fraction_gets_a_warning_and_its_truncation_stays_refused() {
+        for (time, has_fraction) in [("2027-01-08T12:28:34.028Z", true), ("2027-01-08T12:28:35.000Z", false)] {
+            let tags = BTreeMap::from([(SOURCE_TAG.into(), "t".into()), (TIME_TAG.into(), time.into())]);
+            assert_eq!(check_time_tag(&tags).is_some(), has_fraction, "time={time}");
+            let summary = r#"{"tableId":"t","itemCount":1,"outputFormat":"DYNAMODB_JSON",
+                "exportFromTime":"2027-01-08T12:28:34.000Z","exportToTime":"2027-01-08T13:00:00.000Z"}"#;
+            let error = check_continuity(&tags, &serde_json::from_str(summary).unwrap()).unwrap_err();
+            assert!(error.contains("does not start at") && error.contains("boto3") == has_fraction, "error={error}");
+        }
+    }
 }

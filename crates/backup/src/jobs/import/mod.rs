@@ -9,7 +9,7 @@ use crate::jobs::dynamodb_format::{DataFile, ExportKind, is_export_directory, re
 use crate::jobs::job::{JobKind, Progress};
 use crate::jobs::loading::{NewTable, spread_table};
 use crate::jobs::task::JobTask;
-use crate::{Archive, ArchiveEntries, BackupError, Host, Location, ObjectInfo, Result};
+use crate::{Archive, ArchiveEntries, BackupError, Host, JobStatus, Location, ObjectInfo, Result};
 use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::TableSettings;
 use serde::{Deserialize, Serialize};
@@ -93,8 +93,10 @@ pub(crate) async fn plan_import(
     format: ImportFormat,
     name: String,
     key_schema: KeySchema,
+    status: &mut JobStatus,
 ) -> Result<JobKind> {
     let (_, settings) = list_source_files(host, &source, &format).await?;
+    status.diagnostics.warnings.extend(incremental::check_time_tag(&settings.tags));
     Ok(JobKind::Import { source, table: NewTable { name, key_schema, settings }, format })
 }
 

@@ -59,7 +59,10 @@ impl ImportFileTask {
             Target::ExistingTable(fence) => {
                 // No failure can take these writes back, so a damaged file must apply nothing.
                 self.read_file(host, archive, async |_| Ok(())).await?;
-                self.read_file(host, archive, async |changes| fence.apply_changes(host, changes).await).await
+                self.read_file(host, archive, async |changes| {
+                    fence.apply_changes(host, &self.key_schema, changes).await
+                })
+                .await
             }
         }
     }

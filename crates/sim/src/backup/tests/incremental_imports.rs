@@ -1,6 +1,8 @@
 //! Incremental exports that are applied to a table in use.
 
 use super::*;
+use coppicedb_model::{IndexProjection, IndexSchema, Item, KeyAttribute, KeyType};
+use coppicedb_protocol::IndexRecord;
 use std::cell::Cell;
 use std::rc::Rc;
 
@@ -13,6 +15,11 @@ impl BackupCheck {
             item.get_attribute("pk").and_then(|value| value.as_str()) == Some(&hash_key.to_string())
         };
         let keys = table.key_schema.extract_key(items.iter().find(is_deleted).context("no item")?).to_json();
+        self.prepare_change(format!(r#"{{"Keys":{keys}}}"#)).await
+    }
+
+    /// Stores an incremental export with one `record`, and makes [`TABLE_NAME`] its predecessor.
+    async fn prepare_change(&self, record: String) -> Result<Request> {
         let time = "2027-01-08T12:00:00Z";
         let summary = format!(
             r#"{{"tableId":"t","itemCount":1,"outputFormat":"DYNAMODB_JSON","exportType":"INCREMENTAL_EXPORT",
@@ -21,7 +28,7 @@ impl BackupCheck {
         for (name, content) in [
             ("e/manifest-summary.json", summary),
             ("e/manifest-files.json", r#"{"itemCount":1,"dataFileS3Key":"data/changes.json"}"#.into()),
-            ("data/changes.json", format!(r#"{{"Keys":{keys}}}"#)),
+            ("data/changes.json", record),
         ] {
             self.host.archive.objects.borrow_mut().insert(name.into(), content.into());
         }
@@ -59,4 +66,30 @@ fn test_task_that_outlasts_its_import_undoes_no_later_write() {
         check.sleep_seconds(130).await;
         check.check_items(TABLE_NAME, &[1]).await
     });
+}
+
+#[test]
+fn test_change_applies_if_it_keeps_an_invalid_index_key_and_is_named_if_it_sets_one() {
+    for (revision, is_accepted) in [(0, true), (1, false)] {
+        run_test(async move |check| {
+            check.put_item(1).await?;
+            let hash_attributes = vec![KeyAttribute { name: "revision".into(), key_type: KeyType::String }];
+            let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+            check.change_table(TableChange::CreateIndex(IndexRecord::new("by-text".into(), schema, false))).await?;
+            check.sleep_seconds(5).await;
+            let table = check.find_table(TABLE_NAME).await?.context("no table")?;
+            let scan_table =
+                async || check.simulation.scan_items(table.id.get_range()).await?.context("the scan failed");
+            let keys = table.key_schema.extract_key(&scan_table().await?[0]).to_json();
+            let image =
+                format!(r#"{},"revision":{{"N":"{revision}"}},"new.name":{{"S":"a"}}}}"#, &keys[..keys.len() - 1]);
+            let request = check.prepare_change(format!(r#"{{"Keys":{keys},"NewImage":{image}}}"#)).await?;
+            check.execute_request(request).await?;
+            match check.wait_for_job().await {
+                Ok(_) => ensure!(is_accepted && scan_table().await? == [Item::from_json(&image)?], "the item differs"),
+                Err(error) => ensure!(!is_accepted && error.to_string().contains(&keys), "error={error}"),
+            }
+            Ok(())
+        });
+    }
 }
