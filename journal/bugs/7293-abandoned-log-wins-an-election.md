@@ -16,8 +16,20 @@ Several such nodes can also be a quorum by themselves. By reading, one that stor
 
 **Second fix.** [Known nodes](../decisions/700-known-nodes.md) replace the first: a restored node ignores the later one without the controller, which refuses to register it. That entry has the remaining limits.
 
+**Reopened** by the reproduction of the stated limits on real processes. Two later nodes were a quorum, and served the abandoned values without a warning. In two other cases a restored node took a later node's map, and new writes were undone:
+it had been stopped since its snapshot, or the abandoned history had removed all other restored nodes.
+
+**Third fix.** The [stamps](7420-rollback-omits-a-node.md) let a later node prove that the restored nodes were rolled back, which ends the first two cases. In the third, the later nodes meet one old disk whose other voters they have removed.
+That is also an ordinary restore, which they must repair. So the operator names the new history with `--history`, and a node that has proof of a rollback stops serving if the rolled-back peer has a name that is new to it.
+
+A name without such a proof stops nobody. The flag can therefore stay in a unit file, or reach the nodes in a rolling restart, and a new node needs none.
+
+**Limits.** Later nodes that reach no restored node go on serving. The third case remains without the flag, or if the later nodes get the same name; `test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones` shows it, and is expected to fail.
+
 **Tests,** in `crates/node/tests/cluster/rollbacks.rs` and `histories.rs`:
 
 - `test_data_node_that_joined_after_the_snapshot_is_refused_and_wins_no_election`
 - `test_data_node_that_joined_after_the_snapshot_wins_no_election_while_the_controller_is_down`
 - `test_later_node_is_refused_and_keeps_its_data_until_it_is_emptied`
+
+`incomplete_rollbacks.rs` has those of the third fix.

@@ -1,26 +1,38 @@
 # Bug 420: a rollback that left out a node mixed two states of the cluster
 
-**Symptom.** Five of six nodes returned to a snapshot, and the sixth then started on its later disk. In two of four seeds, 6 or 4 of 24 tables had their later value
-and most others the earlier one, so a trade between them is torn. In all four, some groups waited for replicas that their restored members had never had.
-By reasoning, the sixth node's logs can also win an election in a group that it joined after the snapshot, and undo new writes.
+**Found by** the work on bug 293, and reopened by the reproduction of the stated limits on real processes.
 
-**This is a limit, and is not fixed.** The guarantees cover the rollback of one disk at a time, or of all disks. Here are the two pairs of executions that a node cannot tell apart.
+**Symptom.** Five of six nodes returned to a snapshot, and the sixth started on its later disk. One TransactGetItems then showed 8 of the 16 writes of a transaction, while `status` was healthy.
+If that node had joined more groups after the snapshot, it undid all 8 writes that the restored nodes had acknowledged. With a later snapshot in its place, all 12 indexes differed from their tables. Restored nodes could also [panic](7420-mixed-log-panics.md).
 
-| Group | Harmful execution | Harmless execution | What both require |
-| --- | --- | --- | --- |
-| The omitted node is no member | All three members return to the snapshot. | Their three machines lose power, while another node is down. | The group serves without that node. |
-| The omitted node is a member | The other two return to the snapshot. | They lose power and miss nothing, or one of them is restored alone. | The group takes that member's later log, which has acknowledged writes. |
+**Cause.** Each group decided alone. One with the omitted node took that member's later log, as it must after the restore of a single disk. One without it served the snapshot, as it must after a power loss.
 
-Each group thus does what it must, and together they hold two different times. A migration between the two kinds of group also leaves a range with two owners.
+**The wrong conclusion.** This entry used to call that a limit, because a *restored* node gets the same input as after a power loss. The *omitted* node does not: it has seen states of its peers that they no longer have.
 
-| Option | Why it fails |
+**Fix.** Nodes store stamps of their own and their peers' directories, and check each new process of a peer against its stamp. The node with the later data judges the groups of the rolled-back ones,
+and refuses to serve if one of those has no voter left that could repair it. [The manual](../../docs/internals/control-plane.md#rollbacks) has the rules, which need format version 10.
+
+| Option | Why it was not chosen |
 | --- | --- |
-| After a reboot, wait for every node of the cluster, and not only for the group's members. | One machine that does not return from a power loss would stop every group. |
-| Refuse a known node whose map has another history. | A map does not identify a disk. A restored node takes the omitted node's map, which descends from its own until the restored controller starts an epoch, and would then be told to empty itself. If the omitted node is a member of the controller's group, there is only one history of the map. |
-| Put a random epoch in each group's log, or raise terms to the wall clock after a rejoin. | That stops the election, but neither the mixture nor the second owner of a range, whose route has the higher generation and hides new writes too. |
+| After a reboot, wait for every node of the cluster. | One machine that does not return from a power loss would stop every group. |
+| Refuse a known node whose map has another history. | A map does not identify a disk. If the omitted node is a member of the controller's group, there is only one history of the map. |
+| Put a random epoch in each group's log. | That stops the election, but not the mixture, which needs no election. |
+| A node stops when two peers lack the run id that it saw. | Two restored disks without a common group would stop all other nodes. Snapshots of running nodes contain the run id. |
+| Admit the first rolled-back peer at once if each of its groups has another voter. | The first version did. If the restored nodes start one by one, the first can then receive later entries before the others show the rollback. A peer that has kept its stamp must now answer first. |
+| Admit one rolled-back peer after 2 s whenever the controller answers. | Two omitted nodes can be the controller's quorum, and would admit the restored nodes one by one. The current map must now have a further voter for each of that peer's groups. |
+| Drop the Raft messages for a peer that is not checked yet. | A lost vote request costs an election timeout after an ordinary restart. They now wait for the answer. |
+| Store the refusal. | The stored stamps give the next process the same proof. A stored refusal would outlast the return of the latest disks. |
 
-The first guess was that the election was the whole problem, and that a comparison of maps could solve it. The reproduction showed the mixture, which needs no election.
+The last four rows were reasoned from the code, and not reproduced.
 
-**Remedy.** Keep that node stopped, run `coppice admin remove-node`, and empty it. `status` names it as the node for which groups wait.
+Snapshots that are taken one after another from running nodes used to start, with torn transactions, and are now refused. They can be all that an operator has, so `--accept-mixed-disks` discards the peers' stamps.
 
-**Test.** `test_rollback_that_left_out_a_node_is_complete_once_that_node_is_removed_and_emptied` in `crates/node/tests/cluster/rollbacks.rs`.
+**Cost.**
+
+- A shard that commits entries logs one record of at most about 8 KB twice a second, and sends each peer of its replicas the stamps of all of them. An idle shard does neither.
+- The first exchange with a restarted peer takes one more round trip.
+- A node on an old disk waits while all other voters of one of its groups are down, and `status` names them. That group is unavailable in any case.
+
+**Limits.** A rollback by less than the age of the stored stamps, about two seconds, leaves no proof. If every group has an omitted voter, the input equals that of single restores, which the cluster must repair; only [`--history`](7293-abandoned-log-wins-an-election.md) tells them apart.
+
+**Tests.** `crates/node/tests/cluster/incomplete_rollbacks.rs` has the incomplete rollbacks, and the ordinary restores and power losses that must stop no node. The simulator's seeds from 1,500,000,000 on omit a machine under faults.

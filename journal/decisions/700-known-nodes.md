@@ -54,4 +54,4 @@ In each row, a node gets the same input in both executions and must serve in the
 | The later nodes are a majority of a group, and serve it to their own clients and to a gateway with their map. | The other nodes are down, and the group has failed over. | The same |
 | The abandoned history had removed or replaced all other nodes of the snapshot, and the remaining one takes a later node's map. | It reboots after all its peers were replaced. | The same |
 
-Between known nodes no frame is dropped for its epoch. So a rollback that leaves out a node of the snapshot is not detected; [bug 420](../bugs/7420-rollback-omits-a-node.md) shows why that is a limit too.
+Between known nodes no frame is dropped for its epoch. So these rules do not detect a rollback that leaves out a node of the snapshot. The stamps of [bug 420](../bugs/7420-rollback-omits-a-node.md) do, and they also narrow the last three rows.

@@ -21,7 +21,7 @@ pub use admin::history_conflicts::{HistoryConflict, HistoryConflictKind};
 pub use admin::loss_report::{GroupRecovery, ItemKey, RecoveredGroup, UncertainRange};
 pub use admin::streams::{StreamArchiveStatus, StreamStatus};
 pub use admin::types::*;
-pub use agent::Agent;
+pub use agent::{Agent, RollbackConflict};
 pub use controller::{Controller, LONG_POLL_TIMEOUT, PlannerConfig};
 pub use failure_domains::DomainLevel;
 pub use interface::*;

@@ -3,7 +3,8 @@
 use crate::certificates::parse_tls_name;
 use crate::process::{count_cores, get_memory_limit_bytes};
 use anyhow::{Result, ensure};
-use clap::{Args, ValueEnum, builder::BoolishValueParser, value_parser};
+use clap::builder::{BoolishValueParser, NonEmptyStringValueParser};
+use clap::{Args, ValueEnum, value_parser};
 use coppicedb_disk::{Compression, TableIo, TableSettings};
 use coppicedb_protocol::{ClusterSettings, PeerAddress};
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -266,6 +267,14 @@ pub struct NodeOptions {
     /// cluster key
     #[arg(long, env = "COPPICE_MOVED_FROM", value_name = "HOST:PORT", value_parser = parse_peer_address)]
     pub moved_from: Option<PeerAddress>,
+    /// After a rollback of all disks: a new name, the same for all restored nodes. Nodes with later data then refuse
+    /// requests. It may stay set
+    #[arg(long, env = "COPPICE_HISTORY", value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    pub history: Option<String>,
+    /// With a new --history: serve although the nodes' disks are from different times. Transactions can then be torn, and
+    /// indexes wrong
+    #[arg(long, env = "COPPICE_ACCEPT_MIXED_DISKS", requires_if("true", "history"), value_parser = BoolishValueParser::new())]
+    pub accept_mixed_disks: bool,
     /// Peer addresses of some nodes of the cluster; may include this node. A cluster of one node grows only if this
     /// names another
     #[arg(long, env = "COPPICE_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',')]

@@ -128,7 +128,9 @@ impl Node {
         for output in self.agent.take_outputs() {
             match output {
                 AgentOutput::Send { address, message, needs_reply } => {
-                    self.peers.network.send_to_address(address, &<Message>::Agent(message), needs_reply);
+                    if self.admit_agent_output(&address) {
+                        self.peers.network.send_to_address(address, &<Message>::Agent(message), needs_reply);
+                    }
                 }
                 AgentOutput::SuspectPath(address) => self.peers.network.suspect_path(&address),
                 AgentOutput::Call { call_id, group_id, request, timeout } => {

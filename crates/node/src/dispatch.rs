@@ -19,6 +19,9 @@ pub(crate) struct Origin {
     pub sender: Sender,
     pub history: HistoryStamp,
     pub format_version: u32,
+    pub incarnation: u64,
+    /// [`crate::rollbacks`] had admitted the sender's process when the frame arrived.
+    pub is_admitted: bool,
 }
 
 impl Node {
@@ -29,14 +32,16 @@ impl Node {
     }
 
     pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Origin {
-        let Header { clock, history, cluster_id, format_version, .. } = received.get_header();
+        let Header { clock, history, cluster_id, format_version, incarnation, .. } = received.get_header();
         let is_from_grid = received.is_from_grid();
         let format_version = format_version.into();
         if cluster_id == self.map.cluster_id && cluster_id != 0 {
             self.raise_format_version(format_version);
         }
-        let origin = Origin { sender: self.peers.network.handle_header(received), history, format_version };
+        let sender = self.peers.network.handle_header(received);
+        let mut origin = Origin { sender, history, format_version, incarnation, is_admitted: false };
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
+        origin.is_admitted = self.peers.rollbacks.observe_frame(node_id, incarnation);
         self.clock.observe_timestamp(clock);
         self.handle_network_events();
         self.router.observe_frame(node_id);
@@ -51,7 +56,8 @@ impl Node {
 
     /// Handles a message of a frame, if its sender may send it.
     pub(crate) fn handle_peer_message(&mut self, origin: Origin, message: Message) {
-        let Origin { sender, history, format_version } = origin;
+        let Some(message) = self.screen_message(origin, message) else { return };
+        let Origin { sender, history, format_version, .. } = origin;
         match (sender, message) {
             (_, Message::Agent(message)) => {
                 let has_same_history = self.has_same_history(history);
@@ -137,7 +143,7 @@ impl Node {
             Message::Router(message) => {
                 self.run_router(|router, context| router.handle_message(context, node_id, message));
             }
-            Message::Agent(_) | Message::ReadThroughFollower { .. } => {
+            Message::Agent(_) | Message::ReadThroughFollower { .. } | Message::Lineage(_) => {
                 unreachable!("only a frame has message={message:?}")
             }
         }
@@ -155,6 +161,7 @@ impl Node {
     pub(crate) fn handle_lost_address(&mut self, address: &PeerAddress) {
         self.agent.handle_disconnect(self.now, address);
         for node_id in self.peers.network.handle_disconnect(address) {
+            self.peers.rollbacks.handle_peer_lost(node_id);
             self.host.handle_peer_lost(node_id);
             self.run_router(|router, context| router.handle_disconnect(context, node_id));
         }

@@ -33,6 +33,8 @@ pub struct NodeConfig {
     pub zone: String,
     /// The node hosts no replica and is never a relay.
     pub is_gateway_only: bool,
+    /// The history that an operator has started by a rollback of all disks.
+    pub history: Option<DeclaredHistory>,
     /// The node's memory budget. The Raft logs and the requests in flight each get at most an eighth, whatever
     /// `replica` and `router` allow. The indexes of retry records take up to a quarter, from the item cache.
     pub memory_bytes: u64,
@@ -67,6 +69,7 @@ impl NodeConfig {
             machine: peer_address.to_string(),
             zone: String::new(),
             is_gateway_only: false,
+            history: None,
             memory_bytes: 2 << 30,
             settings: ClusterSettings::default(),
             partition: PartitionConfig::default(),
@@ -151,4 +154,13 @@ pub struct NodeMetrics {
     pub degradation_count: u64,
     /// Time to live does not count the node's wall clock.
     pub is_clock_unsynchronized: bool,
+}
+
+/// An operator's statement that the data directory belongs to a rollback of all disks.
+#[derive(Clone, Copy, Debug)]
+pub struct DeclaredHistory {
+    /// It is the same for all restored nodes, and differs for each rollback.
+    pub id: u64,
+    /// The directories of the nodes are from different times, and are to serve together nevertheless.
+    pub accepts_mixed_disks: bool,
 }

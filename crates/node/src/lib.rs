@@ -23,6 +23,7 @@ mod peers;
 mod preload;
 mod queueing_delay;
 mod recreated_tables;
+mod rollbacks;
 mod salvage;
 mod shard;
 mod slowness;

@@ -1,6 +1,7 @@
 //! The messages between nodes, and how urgent each is. A change of their encoding needs a new frame format version.
 
 use crate::bulk::BulkCharge;
+use crate::rollbacks::LineageMessage;
 use crate::slowness::SlownessReport;
 use bytes::Bytes;
 use coppicedb_network::{Deadline, MessageList, Payload, TrafficClass};
@@ -12,6 +13,8 @@ use std::time::Duration;
 
 /// A quarter of the age at which a marker is recovered.
 const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
+/// Stamps leave with the next heartbeat or its response, if there is one.
+const MAX_STAMP_DELAY: Duration = Duration::from_millis(100);
 
 /// A read that takes a follower's [`TermConfirmation`] to the leader.
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,6 +68,8 @@ pub(crate) enum Message<R = GroupRequest> {
     Router(RouterMessage),
     /// The only message that crosses cluster ids, since a node joins through it.
     Agent(Bytes),
+    /// Since format version 10.
+    Lineage(Box<LineageMessage>),
 }
 
 impl Message {
@@ -72,6 +77,7 @@ impl Message {
     pub fn get_max_delay(&self) -> Duration {
         match self {
             Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
+            Self::Lineage(message) if matches!(**message, LineageMessage::Stamps { .. }) => MAX_STAMP_DELAY,
             _ => Duration::ZERO,
         }
     }
@@ -82,6 +88,7 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             // Every request of a group waits for its Raft messages.
             Self::Replica(_) => TrafficClass::Immediate,
+            Self::Lineage(message) if !matches!(**message, LineageMessage::Stamps { .. }) => TrafficClass::Immediate,
             // A follower has a connection to its leader.
             Self::ReadFromFollower { .. } => TrafficClass::Direct,
             // The few fixed peers of gossip are worth a connection.
@@ -109,6 +116,7 @@ impl<R: Serialize> Payload for Message<R> {
             Self::Request { .. } | Self::Replica(_) => Some(Duration::ZERO),
             Self::Reply(_) | Self::DelegatedReply(..) | Self::Router(_) | Self::Slowness(_) | Self::Agent(_) => None,
             Self::ReadThroughFollower { .. } | Self::ReadFromFollower { .. } => None,
+            Self::Lineage(message) => matches!(**message, LineageMessage::Query(_)).then_some(Duration::ZERO),
         }
     }
 }

@@ -14,6 +14,7 @@ use crate::groups::{GroupContext, LedGroups};
 use crate::message::Message;
 use crate::peers::{Peers, RouterTransport};
 use crate::recreated_tables::{PendingWrite, RecreatedTableDeduplicator};
+use crate::rollbacks::RollbackDetector;
 use crate::slowness::SlownessMonitor;
 use crate::stalls::StallMonitor;
 use crate::tasks::TaskQueue;
@@ -128,6 +129,7 @@ impl Node {
             read_clock_error: config.read_clock_error,
         };
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
+        let rollbacks = RollbackDetector::load(&host, config.history)?;
         let mut node = Self {
             now,
             map: Arc::default(),
@@ -135,7 +137,7 @@ impl Node {
             host,
             groups: LedGroups::new(config.partition, config.planner, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
-            peers: Peers::new(id, rng.u64(..), config.batching, budget),
+            peers: Peers::new(id, rng.u64(..), config.batching, budget, rollbacks),
             slowness,
             stalls: StallMonitor::default(),
             expiry: PermitRenewal::default(),
@@ -261,11 +263,15 @@ impl Node {
             self.run_agent(|agent, now, _| agent.request_activation(now));
         }
         for (node_id, message) in self.replica_messages.drain(..) {
+            let Some(message) = self.peers.rollbacks.screen_replica_output(self.now, node_id, message) else {
+                continue;
+            };
             self.peers.send_message(node_id, Message::Replica(message));
             if let Some(report) = self.slowness.take_report(self.now, node_id) {
                 self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
             }
         }
+        self.tick_rollback_detector();
         self.delegated_replies.release_replies(&self.host, &mut self.peers.loopback);
         self.process_local_work();
         self.run_groups(|groups, context| groups.delegate_replies(context));
@@ -403,7 +409,13 @@ impl Node {
         } else if !self.deferred_inputs.is_empty() {
             inputs.splice(..0, std::mem::take(&mut self.deferred_inputs));
         }
-        let mut origin = Origin { sender: Sender::Foreign, history: Default::default(), format_version: 0 };
+        let mut origin = Origin {
+            sender: Sender::Foreign,
+            history: Default::default(),
+            format_version: 0,
+            incarnation: 0,
+            is_admitted: false,
+        };
         let messages = inputs
             .iter()
             .filter_map(|input| if let Input::Peer(Received::Payload(message)) = input { Some(message) } else { None });

@@ -3,6 +3,7 @@
 use crate::bulk::ShardBudget;
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::queueing_delay::QueueingDelayMeter;
+use crate::rollbacks::RollbackDetector;
 use coppicedb_budget::Budget;
 use coppicedb_controller::Agent;
 use coppicedb_model::TableId;
@@ -23,15 +24,23 @@ pub(crate) struct Peers {
     pub network: Network,
     pub queueing_delay: QueueingDelayMeter,
     pub budget: ShardBudget,
+    pub rollbacks: RollbackDetector,
 }
 
 impl Peers {
-    pub fn new(node_id: NodeId, incarnation: u64, batching: BatchingConfig, budget: Budget) -> Self {
+    pub fn new(
+        node_id: NodeId,
+        incarnation: u64,
+        batching: BatchingConfig,
+        budget: Budget,
+        rollbacks: RollbackDetector,
+    ) -> Self {
         Self {
             node_id,
             loopback: VecDeque::new(),
             queueing_delay: QueueingDelayMeter::default(),
             budget: ShardBudget::new(budget),
+            rollbacks,
             network: Network::new(node_id, incarnation, batching),
         }
     }
@@ -52,7 +61,7 @@ impl Peers {
     pub fn send_within(&mut self, node_id: NodeId, message: Message, max_delay: Duration) {
         if node_id == self.node_id {
             self.loopback.push_back(message);
-        } else {
+        } else if matches!(message, Message::Lineage(_)) || !self.rollbacks.is_peer_excluded(node_id) {
             self.network.send_message(node_id, &message, max_delay);
         }
     }
@@ -93,7 +102,7 @@ impl Transport for RouterTransport<'_> {
             self.peers.loopback.push_back(message);
             return Delivery::Executable;
         }
-        if !can_accept_replies(self.agent, self.host, node_id) {
+        if !can_accept_replies(self.agent, self.host, node_id) || self.peers.rollbacks.is_peer_excluded(node_id) {
             return Delivery::Unaddressable;
         }
         let term_confirmation = if request.is_item_read() { self.host.get_term_confirmation(group_id) } else { None };
@@ -104,7 +113,11 @@ impl Transport for RouterTransport<'_> {
         };
         // A late catalog change could delete a table that was created after its timeout.
         let deadline = if request.is_client_write() || group_id == GroupId::CONTROLLER {
-            self.peers.network.convert_deadline(node_id, deadline)
+            if self.peers.rollbacks.is_check_pending(node_id) {
+                Deadline::Expired
+            } else {
+                self.peers.network.convert_deadline(node_id, deadline)
+            }
         } else {
             Deadline::AfterMicros((deadline - self.now).as_micros() as u64)
         };

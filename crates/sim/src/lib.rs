@@ -11,6 +11,7 @@ mod feeds;
 mod latent_damage;
 mod lost_groups;
 mod old_copies;
+mod omitted_nodes;
 mod operator;
 mod partial_partition;
 mod placement;
@@ -29,6 +30,6 @@ mod world;
 pub use campaign::{CampaignReport, run_campaign};
 pub use scale::{ScaleOptions, run_scale};
 pub use simulation::{
-    Counters, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED, SeedReport,
-    run_seed,
+    Counters, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_OMITTED_NODE_SEED,
+    FIRST_UPGRADE_SEED, SeedReport, run_seed,
 };

@@ -13,9 +13,11 @@ use coppicedb_controller::AdminRequest;
 use coppicedb_model::TableId;
 use coppicedb_protocol::ClientRequest;
 use fastrand::Rng;
-use futures::future::{join_all, select, try_join, try_join3};
+use futures::future::{OptionFuture, join_all, select, try_join, try_join5};
 
+use crate::backup::BackupCheck;
 use crate::faults::{Fault, inject_faults};
+use crate::feeds::FeedCheck;
 use crate::operator::POLL_INTERVAL;
 use crate::profile::{MAX_MACHINE_COUNT, Profile, choose_duration};
 use crate::scenario::PHASE_TIMEOUT;
@@ -154,7 +156,11 @@ impl Simulation {
     }
 
     /// Runs `workloads` during `faults` and until the operator has emptied the abandoned machines, and verifies them.
+    /// Indexes, streams and a backup run beside them if the profile has those.
     pub async fn run_workloads(&self, workloads: &Workloads, faults: impl Future<Output = Result<()>>) -> Result<()> {
+        let create_backup_table = || self.run_phase("backup table", PHASE_TIMEOUT, BackupCheck::create_table(self));
+        let backup = OptionFuture::from(self.profile.has_backup.then(create_backup_table)).await.transpose()?;
+        let feed_check = self.profile.has_feeds.then(|| FeedCheck::new(self, &workloads.table_ids));
         self.get_world().fault_phase_end = Duration::MAX;
         let recovery = async {
             faults.await?;
@@ -169,17 +175,30 @@ impl Simulation {
             self.get_world().fault_phase_end = Duration::ZERO;
             Ok(())
         };
-        let traffic = try_join3(recovery, workloads.run_traffic(), self.reshape_trees());
-        self.run_phase("recovery", 3 * PHASE_TIMEOUT, traffic).await?;
+        let backup_traffic =
+            async { OptionFuture::from(backup.as_ref().map(BackupCheck::run_traffic)).await.transpose() };
+        let feed_traffic =
+            async { OptionFuture::from(feed_check.as_ref().map(FeedCheck::run_traffic)).await.transpose() };
+        let traffic = try_join5(recovery, workloads.run_traffic(), self.reshape_trees(), backup_traffic, feed_traffic);
+        let (.., feeds) = self.run_phase("recovery", 3 * PHASE_TIMEOUT, traffic).await?;
         self.run_phase("resolution", PHASE_TIMEOUT, self.wait_until_resolved()).await?;
+        if let Some((feed_check, feeds)) = feed_check.as_ref().zip(feeds) {
+            self.run_phase("feeds", PHASE_TIMEOUT, feed_check.verify_feeds(feeds)).await?;
+        }
         self.run_phase("verification", PHASE_TIMEOUT, workloads.verify_results()).await?;
+        if let Some(backup) = backup {
+            self.run_phase("restores", 3 * PHASE_TIMEOUT, backup.verify_restores()).await?;
+            if let Some(feed_check) = &feed_check {
+                self.run_phase("restored indexes", 3 * PHASE_TIMEOUT, feed_check.verify_restored_indexes()).await?;
+            }
+        }
         self.run_phase("gateways", PHASE_TIMEOUT, workloads.check_gateways()).await?;
         let checks = try_join(self.check_trees(), self.check_replicas(false));
         self.run_phase("inspection", 2 * PHASE_TIMEOUT, checks).await.map(drop)
     }
 
     /// None of these faults loses a disk, because the old copy is the one loss that a group may have.
-    async fn inject_faults_for(&self, duration: Duration) -> Result<()> {
+    pub async fn inject_faults_for(&self, duration: Duration) -> Result<()> {
         inject_faults(self.clone(), self.get_time() + duration, false).await
     }
 

@@ -156,8 +156,6 @@ impl Profile {
             topology: Topology::with_separate_hosts(rng.usize(1..=4)),
             settings: ClusterSettings { groups_per_thread: 1, ..profile.settings },
             gateway_only_count: 0,
-            has_backup: false,
-            has_feeds: false,
             ..profile
         }
     }

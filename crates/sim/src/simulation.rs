@@ -16,6 +16,7 @@ use futures::task::LocalSpawnExt;
 
 use crate::lost_groups::run_lost_group_simulation;
 use crate::old_copies::run_old_copy_simulation;
+use crate::omitted_nodes::run_omitted_node_simulation;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::run_scenario;
 use crate::upgrades::run_upgrade_simulation;
@@ -37,6 +38,8 @@ pub struct SeedReport {
 
 /// From this seed on, old copies of disks give the cluster a second history.
 pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
+/// From this seed on, a rollback of all disks leaves out one machine.
+pub const FIRST_OMITTED_NODE_SEED: u64 = 1_500_000_000;
 /// From this seed on, groups lose their quorum permanently, and are recovered.
 pub const FIRST_LOST_GROUP_SEED: u64 = 2_000_000_000;
 /// From this seed on, the ordinary scenario includes a rolling upgrade.
@@ -60,6 +63,9 @@ pub fn run_seed(seed: u64) -> SeedReport {
     }
     if seed >= FIRST_LOST_GROUP_SEED {
         return run_lost_group_simulation(rng);
+    }
+    if seed >= FIRST_OMITTED_NODE_SEED {
+        return run_omitted_node_simulation(rng);
     }
     if seed >= FIRST_OLD_COPY_SEED {
         return run_old_copy_simulation(rng);

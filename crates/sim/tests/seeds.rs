@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use coppicedb_sim::{
-    CampaignReport, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_UPGRADE_SEED,
-    run_campaign, run_seed,
+    CampaignReport, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_OMITTED_NODE_SEED,
+    FIRST_UPGRADE_SEED, run_campaign, run_seed,
 };
 
 #[global_allocator]
@@ -15,6 +15,7 @@ const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
 const OLD_COPY_SEED_COUNT: u64 = 60;
+const OMITTED_NODE_SEED_COUNT: u64 = 30;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
 const FIVE_VOTER_SEED_COUNT: u64 = 15;
 const UPGRADE_SEED_COUNT: u64 = 30;
@@ -89,6 +90,14 @@ fn test_fixed_seeds_pass_and_reach_every_counted_branch() {
 fn test_old_copy_seeds_pass() {
     let counters = run_seeds(FIRST_OLD_COPY_SEED..FIRST_OLD_COPY_SEED + OLD_COPY_SEED_COUNT).counters;
     for name in ["all disks rolled back", "cluster restarted after its copy", "one-node copy took a write"] {
+        assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
+    }
+}
+
+#[test]
+fn test_omitted_node_seeds_pass() {
+    let counters = run_seeds(FIRST_OMITTED_NODE_SEED..FIRST_OMITTED_NODE_SEED + OMITTED_NODE_SEED_COUNT).counters;
+    for name in ["rollback omitted a machine", "index verified", "stream verified", "restore verified"] {
         assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
     }
 }

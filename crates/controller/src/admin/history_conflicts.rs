@@ -9,10 +9,12 @@ use serde::{Deserialize, Serialize};
 pub enum HistoryConflictKind {
     /// It runs on a copy from when it was a cluster of one node.
     OldCopy,
-    /// The controller does not register it, because the controller's map does not descend from the node's.
+    /// The controller's map does not descend from the node's, or the cluster was rolled back without it.
     Refused,
-    /// It has rebooted, and every node that it knows is down.
+    /// It has rebooted, and every node that it knows is down. Or it has an old disk, and the other voters of a group are.
     AwaitingKnownNode,
+    /// It was rolled back together with all other voters of a group, and the rest of the cluster was not.
+    RolledBack,
 }
 
 /// A process that exchanges no data with its peers.

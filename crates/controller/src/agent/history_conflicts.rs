@@ -16,11 +16,32 @@ const OLD_COPY_PROBLEM: &str = "its data directory is a copy from before other n
     requests; empty that directory, or, to keep the copy and discard all later writes, empty the other nodes and restart it";
 const REFUSAL_PROBLEM: &str = "the controller refuses it, because it joined in a history that a rollback has abandoned, or \
     left the cluster too long ago; its data directory must be emptied";
+const ABANDONED_PROBLEM: &str = "the other nodes were rolled back without it, so it refuses requests; stop it, and either \
+    restore its snapshot from the same stop, or remove it and empty its data directory";
+const ROLLED_BACK_PROBLEM: &str = "it was rolled back, as were all voters of a group, while other nodes run on later data; \
+    either return the latest disks to the rolled-back nodes, or stop the others and complete the rollback";
+
+/// Why a rollback has separated a node from its peers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RollbackConflict {
+    /// The other nodes were rolled back without it.
+    Abandoned,
+    /// It was rolled back, and so were all voters of a group.
+    RolledBack,
+    /// It was rolled back, and a peer ignores it until these nodes have shown whether they were too.
+    Awaiting(Vec<NodeId>),
+}
 
 #[derive(Default)]
 pub(super) struct HistoryConflicts {
     /// Another map has superseded this node's. It lasts until the process ends.
     is_old_copy: bool,
+    /// The node's peers were rolled back without it. It lasts until the process ends.
+    is_abandoned: bool,
+    /// A known node has later data than this one, and ignores it.
+    is_rolled_back: bool,
+    /// The nodes that an incomplete rollback has separated from their peers.
+    rollback_conflicts: Vec<(PeerAddress, RollbackConflict)>,
     /// The controller has refused the map at this position.
     refused_position: Option<MapPosition>,
     /// The processes that the controller refuses, as of its last update.
@@ -31,12 +52,34 @@ pub(super) struct HistoryConflicts {
     pub newer_unknown_node: Option<(MonotonicTime, u64, PeerAddress)>,
 }
 
+fn join_node_ids(node_ids: &[NodeId]) -> String {
+    node_ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
+
 impl Agent {
     /// Returns why the node's history is abandoned, if it is. The caller then refuses all requests of clients and peers.
     pub fn find_history_problem(&self) -> Option<&'static str> {
         let conflicts = &self.history_conflicts;
         let is_refused = conflicts.refused_position.is_some_and(|position| position == self.get_map().get_position());
-        conflicts.is_old_copy.then_some(OLD_COPY_PROBLEM).or(is_refused.then_some(REFUSAL_PROBLEM))
+        (conflicts.is_old_copy.then_some(OLD_COPY_PROBLEM))
+            .or(conflicts.is_abandoned.then_some(ABANDONED_PROBLEM))
+            .or(conflicts.is_rolled_back.then_some(ROLLED_BACK_PROBLEM))
+            .or(is_refused.then_some(REFUSAL_PROBLEM))
+    }
+
+    /// Notes that the cluster was rolled back without this node.
+    pub fn mark_history_as_abandoned(&mut self) {
+        self.history_conflicts.is_abandoned = true;
+        tracing::error!("this node has another history than its peers: {ABANDONED_PROBLEM}");
+    }
+
+    /// Sets the nodes that an incomplete rollback has separated from their peers, for the status. With `is_rolled_back`,
+    /// this node refuses requests.
+    pub fn set_rollback_conflicts(&mut self, conflicts: Vec<(PeerAddress, RollbackConflict)>, is_rolled_back: bool) {
+        self.history_conflicts.rollback_conflicts = conflicts;
+        if !std::mem::replace(&mut self.history_conflicts.is_rolled_back, is_rolled_back) && is_rolled_back {
+            tracing::error!("this node has another history than its peers: {ROLLED_BACK_PROBLEM}");
+        }
     }
 
     pub(super) fn is_old_copy(&self) -> bool {
@@ -113,6 +156,30 @@ impl Agent {
         for address in self.history_conflicts.refused_addresses.iter().chain(own_address) {
             add_conflict(address, HistoryConflictKind::Refused, &[], REFUSAL_PROBLEM);
         }
+        if self.history_conflicts.is_abandoned {
+            add_conflict(&self.config.node.peer_address, HistoryConflictKind::Refused, &[], ABANDONED_PROBLEM);
+        }
+        let described_nodes = || descriptions.keys().filter_map(|id| self.get_map().nodes.get(id));
+        for (address, conflict) in &self.history_conflicts.rollback_conflicts {
+            match conflict {
+                // An abandoned node sends no description, so the operator has replaced the disk at that address.
+                RollbackConflict::Abandoned if described_nodes().any(|node| node.peer_address == *address) => {}
+                RollbackConflict::Abandoned => {
+                    add_conflict(address, HistoryConflictKind::Refused, &[], ABANDONED_PROBLEM);
+                }
+                RollbackConflict::RolledBack => {
+                    add_conflict(address, HistoryConflictKind::RolledBack, &[], ROLLED_BACK_PROBLEM);
+                }
+                RollbackConflict::Awaiting(awaited_nodes) => {
+                    let problem = format!(
+                        "its data directory is an old copy, which a node with later data ignores until the nodes {} \
+                         show whether they were rolled back too; start or remove them",
+                        join_node_ids(awaited_nodes)
+                    );
+                    add_conflict(address, HistoryConflictKind::AwaitingKnownNode, awaited_nodes, &problem);
+                }
+            }
+        }
         for description in descriptions.values() {
             let Some(node) = self.get_map().nodes.get(&description.node_id) else { continue };
             let awaited_nodes =
@@ -123,11 +190,13 @@ impl Agent {
                 let problem = format!(
                     "it has rebooted, and accepts the nodes that joined without its knowledge only after one of the nodes \
                      {} has answered it; start one of them, or remove all of them, or empty its data directory",
-                    awaited_nodes.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+                    join_node_ids(awaited_nodes)
                 );
                 add_conflict(&node.peer_address, HistoryConflictKind::AwaitingKnownNode, awaited_nodes, &problem);
             }
         }
-        conflicts.into_iter().collect()
+        let mut conflicts = Vec::from_iter(conflicts);
+        conflicts.dedup_by(|left, right| (&left.peer_address, left.kind) == (&right.peer_address, right.kind));
+        conflicts
     }
 }

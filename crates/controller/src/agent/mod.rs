@@ -23,6 +23,8 @@ mod upgrade;
 
 pub(crate) use clocks::ClockReading;
 
+pub use history_conflicts::RollbackConflict;
+
 use crate::messages::{Answer, ControllerResponse, Envelope, NodeDescription, PeerMessage, Query};
 use crate::{AgentConfig, AgentOutput, LocalNode, NodeVersions};
 use coppicedb_protocol::{

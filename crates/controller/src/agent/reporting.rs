@@ -115,7 +115,8 @@ impl Agent {
         (now - received_at < get_down_timeout(self.get_map()) / 2).then_some(is_fully_replicated)
     }
 
-    pub(super) fn is_controller_reachable(&self, now: MonotonicTime) -> bool {
+    /// Returns whether a leader of the controller has answered this node recently.
+    pub fn is_controller_reachable(&self, now: MonotonicTime) -> bool {
         self.get_recent_update(now).is_some()
     }
 

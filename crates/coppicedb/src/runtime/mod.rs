@@ -306,6 +306,10 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.machine = addresses.machine.clone();
     config.zone = options.zone.clone();
     config.is_gateway_only = options.gateway_only;
+    config.history = options.history.as_ref().map(|name| coppicedb_node::DeclaredHistory {
+        id: xxhash_rust::xxh3::xxh3_64(name.as_bytes()),
+        accepts_mixed_disks: options.accept_mixed_disks,
+    });
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     if !wall_clock::is_clock_trusted(options) {
         config.read_clock_error = wall_clock::read_clock_error;

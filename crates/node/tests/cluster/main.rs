@@ -15,6 +15,7 @@ mod healed_partitions;
 mod health;
 mod heat;
 mod histories;
+mod incomplete_rollbacks;
 mod known_issues;
 mod loaded_intents;
 mod lost_groups;

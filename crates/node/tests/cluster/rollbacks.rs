@@ -318,7 +318,6 @@ fn test_rollback_beside_a_node_that_stayed_stopped_loses_nothing_if_later_nodes_
     (0..5).for_each(|index| table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 1));
 }
 
-/// The node that was left out is an ordinary member for its peers, so only the operator can keep its later data away.
 #[test]
 fn test_rollback_that_left_out_a_node_is_complete_once_that_node_is_removed_and_emptied() {
     const OMITTED_INDEX: usize = 5;

@@ -1,0 +1,135 @@
+//! Decides whether the groups of the rolled-back peers can replace what those have lost.
+//!
+//! Invariant: only the answers of all its voters show that a group was rolled back. Silence makes a node wait at most.
+
+use super::lineage::DiskLineage;
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+/// In a cluster that works, one rolled-back process waits this long for the other voters of its former groups.
+pub(super) const SILENT_VOTER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Fewer processes than this cannot be all voters of a group, in a cluster that has a further process.
+const MIN_VOTER_COUNT: usize = 3;
+
+/// A peer whose directory lacks the stamp that this node has of it.
+pub(super) struct RolledBackPeer {
+    pub incarnation: u64,
+    pub lost_counter: u64,
+    /// The voters of each group of its process.
+    pub groups: Vec<Vec<NodeId>>,
+    /// The nodes whose removal it knows. It can have been the only one to hear of that.
+    pub removed_ids: Vec<NodeId>,
+    pub answered_at: MonotonicTime,
+}
+
+/// The answers since the first proof of a rollback.
+pub(super) struct Inquiry {
+    pub started_at: MonotonicTime,
+    pub rolled_back_peers: BTreeMap<NodeId, RolledBackPeer>,
+    /// The peers that have their stamps.
+    pub current_peers: BTreeSet<NodeId>,
+    pub verdict: InquiryVerdict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum InquiryVerdict {
+    /// An answer of one of these silent processes is needed.
+    Undecided(Vec<NodeId>),
+    /// Each group has a voter that was not rolled back.
+    Repairable,
+    /// All voters of a group were rolled back.
+    GroupRolledBack,
+    /// The same, and so were most of the processes of which this node has stamps.
+    ClusterRolledBack,
+}
+
+/// What the deciding node knows besides the answers.
+pub(super) struct InquiryContext<'a> {
+    pub now: MonotonicTime,
+    pub map: &'a ClusterMap,
+    pub lineage: &'a DiskLineage,
+    pub own_id: NodeId,
+    pub removed_ids: BTreeSet<NodeId>,
+    /// The other members of this node's groups. Its stamps of other nodes can be older than any snapshot.
+    pub replica_peers: BTreeSet<NodeId>,
+    pub is_controller_reachable: bool,
+}
+
+impl InquiryContext<'_> {
+    fn get_process_id(&self, node_id: NodeId) -> NodeId {
+        self.map.nodes.get(&node_id).map_or(node_id, |node| node.process_id)
+    }
+
+    fn list_processes(&self, node_ids: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
+        node_ids.map(|node_id| self.get_process_id(node_id)).collect()
+    }
+
+    fn is_member(&self, node_id: NodeId) -> bool {
+        self.map.nodes.contains_key(&node_id) && !self.removed_ids.contains(&node_id)
+    }
+
+    /// Returns whether `node_id` is a member in another process whose rollback this node could prove.
+    pub fn can_check_peer(&self, node_id: NodeId) -> bool {
+        self.is_member(node_id)
+            && self.lineage.get_peer_stamp(node_id).is_some()
+            && self.get_process_id(node_id) != self.get_process_id(self.own_id)
+    }
+}
+
+impl Inquiry {
+    pub fn new(now: MonotonicTime) -> Self {
+        Self {
+            started_at: now,
+            rolled_back_peers: BTreeMap::new(),
+            current_peers: BTreeSet::new(),
+            verdict: InquiryVerdict::Undecided(Vec::new()),
+        }
+    }
+
+    /// Judges processes, since a restore rolls all shards of one back together.
+    pub fn compute_verdict(&self, context: &InquiryContext<'_>) -> InquiryVerdict {
+        let rolled_back_processes = context.list_processes(self.rolled_back_peers.keys().copied());
+        let checked_ids: Vec<_> = context.lineage.iterate_peers().filter(|&id| context.can_check_peer(id)).collect();
+        let is_removed = |id: &NodeId| self.rolled_back_peers.values().any(|peer| peer.removed_ids.contains(id));
+        let silent_ids = checked_ids.iter().copied().filter(|id| !self.current_peers.contains(id) && !is_removed(id));
+        let silent_processes = &context.list_processes(silent_ids) - &rolled_back_processes;
+        let is_rolled_back = |id: &NodeId| rolled_back_processes.contains(&context.get_process_id(*id));
+        let is_suspect = |id: &NodeId| is_rolled_back(id) || silent_processes.contains(&context.get_process_id(*id));
+        // The agent handles the old copy of a one-node cluster. Removed nodes alone must not stop their former cluster.
+        let mut groups = self.rolled_back_peers.values().flat_map(|peer| &peer.groups).filter(|voters| {
+            context.list_processes(voters.iter().copied()).len() > 1 && voters.iter().any(|&id| context.is_member(id))
+        });
+        let rolled_back_count = rolled_back_processes.iter().filter(|&&id| context.is_member(id)).count();
+        if groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
+            let process_count = context.list_processes(checked_ids.into_iter()).len() + 1;
+            return if 2 * rolled_back_count > process_count {
+                InquiryVerdict::ClusterRolledBack
+            } else {
+                InquiryVerdict::GroupRolledBack
+            };
+        }
+        // Without one, the silent nodes can be the rest of a rollback, whose groups these answers do not show.
+        let has_current_peer = self
+            .current_peers
+            .iter()
+            .any(|id| context.can_check_peer(*id) && context.replica_peers.contains(id) && !is_rolled_back(id));
+        let is_repairable = if groups.any(|voters| voters.iter().all(is_suspect)) {
+            // An old disk can name voters that have long been down, and that the current groups no longer have.
+            let has_waited = context.now - self.started_at >= SILENT_VOTER_TIMEOUT;
+            let has_suspect_group = (context.map.groups.values())
+                .any(|group| group.members.iter().any(is_rolled_back) && group.members.iter().all(is_suspect));
+            let is_cluster_working = has_current_peer && context.is_controller_reachable && !has_suspect_group;
+            rolled_back_count <= 1 && is_cluster_working && has_waited
+        } else {
+            has_current_peer
+                || silent_processes.is_empty()
+                || rolled_back_count + silent_processes.len() < MIN_VOTER_COUNT
+        };
+        if is_repairable {
+            InquiryVerdict::Repairable
+        } else {
+            InquiryVerdict::Undecided(Vec::from_iter(silent_processes))
+        }
+    }
+}

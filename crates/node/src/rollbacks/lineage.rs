@@ -1,0 +1,139 @@
+//! The stored states that a data directory has had, and the latest known state of the directories of nearby nodes.
+//!
+//! Invariant: a stamp leaves its node only after its sync. A directory that lacks a stamp of its own was therefore rolled
+//! back, and no crash or power loss has that effect.
+
+use crate::DeclaredHistory;
+use coppicedb_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The stamps of earlier runs count as present.
+const MAX_RUN_COUNT: usize = 64;
+const MAX_HISTORY_COUNT: usize = 8;
+const MAX_PEER_COUNT: usize = 256;
+/// Other nodes can hold later stamps of a lost run than the node that has reported it.
+const REPAIR_MARGIN: u64 = 1 << 20;
+
+/// One durable state of a data directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DiskStamp {
+    /// The incarnation of the process that has stored it.
+    pub run_id: u64,
+    /// Grows over all runs of the directory.
+    pub counter: u64,
+    /// The [`DeclaredHistory::id`] values with which the directory has started, the latest last.
+    pub history_ids: Vec<u64>,
+}
+
+/// The node record `lineage`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct DiskLineage {
+    /// The id and the last counter of each run, the latest last.
+    runs: Vec<(u64, u64)>,
+    /// Every stamp up to this counter counts as present.
+    accepted_counter: u64,
+    pub history_ids: Vec<u64>,
+    /// The latest stamp of each peer, and the `update_count` with which it was set.
+    peer_stamps: BTreeMap<NodeId, (DiskStamp, u64)>,
+    update_count: u64,
+}
+
+impl DiskLineage {
+    fn get_counter(&self) -> u64 {
+        self.runs.last().map_or(0, |&(_, counter)| counter).max(self.accepted_counter)
+    }
+
+    /// Returns a new stamp of the run `run_id`.
+    pub fn advance_counter(&mut self, run_id: u64) -> DiskStamp {
+        let counter = self.get_counter().saturating_add(1);
+        self.runs.pop_if(|run| run.0 == run_id);
+        self.runs.push((run_id, counter));
+        if self.runs.len() > MAX_RUN_COUNT {
+            self.accepted_counter = self.accepted_counter.max(self.runs.remove(0).1);
+        }
+        DiskStamp { run_id, counter, history_ids: self.history_ids.clone() }
+    }
+
+    /// Returns whether the directory has had `stamp`, or its groups have replaced what it lost with that stamp.
+    pub fn contains_stamp(&self, stamp: &DiskStamp) -> bool {
+        stamp.counter <= self.accepted_counter
+            || self.runs.iter().any(|&(run_id, counter)| run_id == stamp.run_id && stamp.counter <= counter)
+    }
+
+    /// Notes that each group has a voter with the state that was lost up to `lost_counter`. Returns whether that is new.
+    pub fn record_repair(&mut self, lost_counter: u64) -> bool {
+        let is_new = lost_counter > self.accepted_counter;
+        if is_new {
+            self.accepted_counter = lost_counter.saturating_add(REPAIR_MARGIN);
+        }
+        is_new
+    }
+
+    /// Makes the stamps count as present that damage has cut from the end of the log.
+    pub fn record_truncation(&mut self) {
+        self.record_repair(self.get_counter().saturating_add(1));
+    }
+
+    /// Has no effect if the directory has already started with the id of `history`.
+    pub fn declare_history(&mut self, history: DeclaredHistory) {
+        if self.history_ids.contains(&history.id) {
+            return;
+        }
+        self.history_ids.push(history.id);
+        self.history_ids.drain(..self.history_ids.len().saturating_sub(MAX_HISTORY_COUNT));
+        if history.accepts_mixed_disks {
+            self.peer_stamps.clear();
+        }
+    }
+
+    pub fn get_peer_stamp(&self, node_id: NodeId) -> Option<&DiskStamp> {
+        self.peer_stamps.get(&node_id).map(|(stamp, _)| stamp)
+    }
+
+    pub fn iterate_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peer_stamps.keys().copied()
+    }
+
+    /// Keeps `stamp` if it is the latest of `node_id`, and returns whether it is.
+    pub fn observe_stamp(&mut self, node_id: NodeId, stamp: DiskStamp) -> bool {
+        if self.get_peer_stamp(node_id).is_some_and(|known_stamp| known_stamp.counter >= stamp.counter) {
+            return false;
+        }
+        self.update_count += 1;
+        self.peer_stamps.insert(node_id, (stamp, self.update_count));
+        if self.peer_stamps.len() > MAX_PEER_COUNT {
+            let oldest_id = self.peer_stamps.iter().min_by_key(|(_, entry)| entry.1).map(|(&id, _)| id);
+            self.peer_stamps.retain(|&id, _| Some(id) != oldest_id);
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::{decode, encode};
+
+    #[test]
+    fn test_restored_copy_lacks_later_stamps_until_its_repair() {
+        let mut lineage = DiskLineage::default();
+        let earlier_stamp = lineage.advance_counter(1);
+        let mut copy: DiskLineage = decode(&encode(&lineage)).unwrap();
+        let later_stamps = [1, 2].map(|run_id| lineage.advance_counter(run_id));
+        (0..10).for_each(|_| _ = copy.advance_counter(3));
+        assert!(copy.contains_stamp(&earlier_stamp));
+        assert!(later_stamps.iter().all(|stamp| lineage.contains_stamp(stamp) && !copy.contains_stamp(stamp)));
+        copy.record_repair(later_stamps[0].counter);
+        assert!(later_stamps.iter().all(|stamp| copy.contains_stamp(stamp)));
+        assert!(copy.advance_counter(3).counter > later_stamps[1].counter);
+    }
+
+    #[test]
+    fn test_stamps_of_forgotten_runs_count_as_present() {
+        let mut lineage = DiskLineage::default();
+        let stamps: Vec<_> = (0..3 * MAX_RUN_COUNT as u64).map(|run_id| lineage.advance_counter(run_id)).collect();
+        assert_eq!(lineage.runs.len(), MAX_RUN_COUNT);
+        assert!(stamps.iter().all(|stamp| lineage.contains_stamp(stamp)));
+    }
+}

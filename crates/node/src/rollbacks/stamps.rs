@@ -1,0 +1,61 @@
+//! Stores the node's stamps, and sends them to the peers of its replicas.
+
+use super::{LINEAGE_RECORD_KEY, LineageMessage};
+use crate::node::Node;
+use coppicedb_protocol::encode;
+
+impl Node {
+    /// Logs the record if a replica has committed an entry or a peer has a new stamp.
+    pub(super) fn store_lineage(&mut self) {
+        let detector = &mut self.peers.rollbacks;
+        let statuses = self.host.list_groups().into_iter().filter_map(|group_id| self.host.get_status(group_id));
+        let progress = statuses.map(|status| status.commit_index).fold(0, u64::wrapping_add);
+        let has_progressed = detector.stamped_progress != Some(progress);
+        if !(has_progressed || detector.has_unstored_stamps)
+            || detector.unsynced_record.is_some()
+            || (progress == 0 && detector.lineage.iterate_peers().next().is_none())
+            || self.host.get_storage().get_health().is_full
+        {
+            return;
+        }
+        let stamp = has_progressed.then(|| detector.lineage.advance_counter(self.peers.network.get_incarnation()));
+        (detector.stamped_progress, detector.has_unstored_stamps) = (Some(progress), false);
+        let sequence = self.host.set_node_record(LINEAGE_RECORD_KEY, Some(encode(&detector.lineage)));
+        detector.unsynced_record = Some((sequence, stamp));
+    }
+
+    /// Sends the stamps to each peer of this node's replicas that is up and lacks them.
+    pub(super) fn announce_stamps(&mut self) {
+        let detector = &mut self.peers.rollbacks;
+        let Some(own_stamp) = detector.synced_stamp.clone() else { return };
+        let mut receivers = Vec::new();
+        for (&node_id, session) in &mut detector.sessions {
+            let is_admitted = session.incarnation == session.admitted_incarnation;
+            let is_due = session.is_active && is_admitted && session.announced_version != detector.stamp_version;
+            if let Some(incarnation) = session.incarnation.filter(|_| is_due) {
+                receivers.push((node_id, incarnation));
+            }
+        }
+        if receivers.is_empty() {
+            return;
+        }
+        let peer_ids = self.host.list_replica_peers();
+        let peer_stamps = peer_ids.iter().filter_map(|&id| Some((id, detector.lineage.get_peer_stamp(id)?.clone())));
+        let stamps: Vec<_> = peer_stamps.chain([(self.peers.node_id, own_stamp)]).collect();
+        let mut messages = Vec::new();
+        for (node_id, receiver_incarnation) in receivers {
+            let session = detector.sessions.entry(node_id).or_default();
+            session.is_active = false;
+            if !std::mem::take(&mut session.has_replica_output) && !peer_ids.contains(&node_id) {
+                continue;
+            }
+            session.announced_version = detector.stamp_version;
+            messages.push((node_id, LineageMessage::Stamps { receiver_incarnation, stamps: stamps.clone() }));
+            let stored_counter = detector.lineage.get_peer_stamp(node_id).map(|stamp| stamp.counter);
+            if let Some(lost_counter) = session.repaired_counter.filter(|&counter| Some(counter) >= stored_counter) {
+                messages.push((node_id, LineageMessage::Repaired { lost_counter }));
+            }
+        }
+        messages.into_iter().for_each(|(node_id, message)| self.send_lineage_message(node_id, message));
+    }
+}

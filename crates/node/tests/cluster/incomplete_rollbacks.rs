@@ -1,0 +1,313 @@
+//! A node whose disk is later than those of its restored peers mixes nothing with them, and ordinary restores go on.
+
+use crate::*;
+use coppicedb_controller::HistoryConflictKind;
+use coppicedb_node::{DeclaredHistory, Node, NodeConfig};
+use coppicedb_storage::memory::DiskImage;
+
+const SECOND: Duration = Duration::from_secs(1);
+const NODE_COUNT: usize = 6;
+const OMITTED_INDEX: usize = 5;
+const HISTORY: DeclaredHistory = DeclaredHistory { id: 1, accepts_mixed_disks: false };
+
+/// Returns a cluster whose tables have the value 0, and the images of its running nodes.
+fn create_cluster_with_images(node_count: usize, seed: u64) -> (Cluster, Vec<Table>, Vec<DiskImage>) {
+    let mut cluster = Cluster::bootstrap_cluster(node_count, seed, |_, _| {});
+    let create_table = |index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
+    let tables: Vec<_> = (0..16).map(create_table).collect();
+    write_value(&mut cluster, &tables, 0, 0);
+    let images = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    (cluster, tables, images)
+}
+
+fn write_value(cluster: &mut Cluster, tables: &[Table], gateway: usize, value: u32) {
+    tables.iter().for_each(|table| table.put_items(cluster, gateway, 0..1, value));
+    cluster.advance_time(3 * SECOND);
+}
+
+/// Returns how many tables have `value` for a client of `gateway`. A table whose read fails has none.
+fn count_tables_with_value(cluster: &mut Cluster, tables: &[Table], gateway: usize, value: u32) -> usize {
+    let submit_read =
+        |table: &Table| cluster.submit_request(gateway, ClientRequest::Read([table.build_key(0)].into(), 1));
+    let tokens: Vec<_> = tables.iter().map(submit_read).collect();
+    let has_value =
+        |result| matches!(result, Ok(ClientResponse::Items(items)) if items[0] == Some(create_item(0, value)));
+    tokens.into_iter().filter(|&token| has_value(cluster.wait_for_response(token))).count()
+}
+
+#[track_caller]
+fn assert_all_nodes_serve(cluster: &mut Cluster, tables: &[Table], value: u32) {
+    for index in cluster.iterate_nodes().map(|(index, _)| index).collect::<Vec<_>>() {
+        assert_eq!(count_tables_with_value(cluster, tables, index, value), tables.len(), "index={index}");
+        assert_eq!(list_conflicts(cluster, index), [], "index={index}");
+    }
+}
+
+fn list_conflicts(cluster: &mut Cluster, index: usize) -> Vec<(String, HistoryConflictKind)> {
+    let result = cluster.execute_admin_request(index, AdminRequest::Status);
+    let Ok(AdminResponse::Status(status)) = result else { panic!("result={result:?}") };
+    status.history_conflicts.into_iter().map(|conflict| (conflict.peer_address, conflict.kind)).collect()
+}
+
+fn restore_nodes(cluster: &mut Cluster, images: &[DiskImage], indexes: &[usize], interval: Duration) {
+    indexes.iter().for_each(|&index| cluster.crash_node(index));
+    for &index in indexes {
+        cluster.disks[index].restore_image(&images[index]);
+        cluster.start_node(index);
+        cluster.advance_time(interval);
+    }
+}
+
+fn add_machine(cluster: &mut Cluster, index: usize) {
+    let join_addresses = cluster.configs[0].join_addresses.clone();
+    cluster.add_node_with_config(NodeConfig { join_addresses, ..NodeConfig::new(create_address(index)) });
+}
+
+fn remove_node(cluster: &mut Cluster, gateway: usize, node_id: NodeId) {
+    cluster.poll_until(|cluster| cluster.execute_admin_request(gateway, AdminRequest::RemoveNode { node_id }).is_ok());
+}
+
+/// Returns the indexes of the voters of a data group.
+fn list_voter_indexes(cluster: &mut Cluster) -> Vec<usize> {
+    let group_id = *cluster.get_node(0).get_map().groups.keys().next_back().unwrap();
+    cluster
+        .iterate_nodes()
+        .filter(|(_, node)| node.get_replica_host().has_replica(group_id))
+        .map(|(index, _)| index)
+        .collect()
+}
+
+#[test]
+fn test_omitted_node_brings_no_later_value_back() {
+    for seed in 0..6 {
+        let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, seed);
+        write_value(&mut cluster, &tables, 0, 1);
+        let node_id = cluster.get_node(OMITTED_INDEX).get_node_id();
+        let keeps_running = seed % 2 == 0;
+        if !keeps_running {
+            cluster.crash_node(OMITTED_INDEX);
+        }
+        restore_nodes(&mut cluster, &images, &[0, 1, 2, 3, 4], 2 * (seed as u32 / 2) * SECOND);
+        if !keeps_running {
+            cluster.start_node(OMITTED_INDEX);
+        }
+        cluster.advance_time(15 * SECOND);
+        for index in 0..NODE_COUNT {
+            assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0, "seed={seed}, index={index}");
+            let expected_conflicts = [(OMITTED_INDEX.to_string(), HistoryConflictKind::Refused)];
+            assert_eq!(list_conflicts(&mut cluster, index), expected_conflicts, "seed={seed}, index={index}");
+        }
+
+        // Either remedy completes the rollback.
+        if seed < 3 {
+            restore_nodes(&mut cluster, &images, &[OMITTED_INDEX], SECOND);
+        } else {
+            cluster.crash_node(OMITTED_INDEX);
+            remove_node(&mut cluster, 0, node_id);
+        }
+        cluster.advance_time(15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+#[test]
+fn test_disks_that_are_restored_in_turn_stop_no_node_that_was_down() {
+    for seed in 0..4 {
+        let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, seed);
+        write_value(&mut cluster, &tables, 0, 1);
+        cluster.crash_node(OMITTED_INDEX);
+        cluster.advance_time(90 * SECOND);
+        for index in 0..OMITTED_INDEX {
+            restore_nodes(&mut cluster, &images, &[index], 20 * SECOND);
+        }
+        cluster.start_node(OMITTED_INDEX);
+        cluster.advance_time(10 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 1);
+    }
+}
+
+#[test]
+fn test_two_restored_voters_are_repaired_by_the_third() {
+    let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    let indexes = list_voter_indexes(&mut cluster);
+    restore_nodes(&mut cluster, &images, &indexes[..2], Duration::ZERO);
+    cluster.advance_time(10 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 1);
+}
+
+#[test]
+fn test_power_loss_under_writes_stops_no_node() {
+    let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+    for value in 1..20 {
+        tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, value));
+        cluster.advance_time(37 * value * Duration::from_millis(1));
+        for index in 0..NODE_COUNT {
+            cluster.crash_node(index);
+            cluster.disks[index].lose_power();
+        }
+        (0..NODE_COUNT).for_each(|index| cluster.start_node(index));
+        cluster.advance_time(3 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, value);
+    }
+}
+
+#[test]
+fn test_rollback_of_one_group_stops_no_other_node() {
+    let (mut cluster, tables, images) = create_cluster_with_images(9, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    let indexes = list_voter_indexes(&mut cluster);
+    let latest_images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    restore_nodes(&mut cluster, &images, &indexes, Duration::ZERO);
+    cluster.advance_time(10 * SECOND);
+    let expected_conflicts: Vec<_> =
+        indexes.iter().map(|index| (index.to_string(), HistoryConflictKind::RolledBack)).collect();
+    let other_indexes: Vec<_> = (0..9).filter(|index| !indexes.contains(index)).collect();
+    let conflicts: Vec<_> = other_indexes.iter().map(|&index| list_conflicts(&mut cluster, index)).collect();
+    assert!(conflicts.contains(&expected_conflicts), "conflicts={conflicts:?}");
+    assert!(
+        conflicts.iter().flatten().all(|conflict| expected_conflicts.contains(conflict)),
+        "conflicts={conflicts:?}"
+    );
+    (0..9).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 0), 0));
+
+    restore_nodes(&mut cluster, &latest_images, &indexes, Duration::ZERO);
+    cluster.advance_time(20 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 1);
+}
+
+#[test]
+fn test_two_omitted_nodes_that_keep_running_mix_nothing() {
+    for seed in 0..6 {
+        let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, seed);
+        write_value(&mut cluster, &tables, 0, 1);
+        // They keep the controller's quorum.
+        let is_member = |node: &Node| node.get_replica_host().has_replica(GroupId::CONTROLLER);
+        let members: Vec<_> = cluster.iterate_nodes().filter(|(_, node)| is_member(node)).map(|(id, _)| id).collect();
+        let restored_indexes: Vec<_> = (0..NODE_COUNT).filter(|index| !members[..2].contains(index)).collect();
+        restore_nodes(&mut cluster, &images, &restored_indexes, 5 * SECOND);
+        for index in 0..NODE_COUNT {
+            let counts = [0, 1].map(|value| count_tables_with_value(&mut cluster, &tables, index, value));
+            assert!(counts.contains(&0), "seed={seed}, index={index}, counts={counts:?}");
+        }
+    }
+}
+
+#[test]
+fn test_accepted_disks_of_two_times_serve_together() {
+    let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    restore_nodes(&mut cluster, &images, &[0, 1, 2, 3, 4], Duration::ZERO);
+    cluster.advance_time(5 * SECOND);
+    assert_ne!(list_conflicts(&mut cluster, 0), []);
+
+    for history in [Some(DeclaredHistory { accepts_mixed_disks: true, ..HISTORY }), None] {
+        (0..NODE_COUNT).for_each(|index| cluster.crash_node(index));
+        cluster.configs.iter_mut().for_each(|config| config.history = history);
+        (0..NODE_COUNT).for_each(|index| cluster.start_node(index));
+        cluster.advance_time(10 * SECOND);
+        write_value(&mut cluster, &tables, 0, 2);
+        assert_all_nodes_serve(&mut cluster, &tables, 2);
+    }
+}
+
+#[test]
+fn test_restored_node_waits_for_the_other_voters_of_its_group_until_they_are_removed() {
+    let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    let indexes = list_voter_indexes(&mut cluster);
+    let down_ids = [1, 2].map(|index| cluster.get_node(indexes[index]).get_node_id());
+    indexes[1..].iter().for_each(|&index| cluster.crash_node(index));
+    restore_nodes(&mut cluster, &images, &indexes[..1], 10 * SECOND);
+    let expected_conflicts = [(indexes[0].to_string(), HistoryConflictKind::AwaitingKnownNode)];
+    assert_eq!(list_conflicts(&mut cluster, indexes[0]), expected_conflicts);
+
+    down_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, indexes[0], node_id));
+    cluster.advance_time(15 * SECOND);
+    for index in cluster.iterate_nodes().map(|(index, _)| index).collect::<Vec<_>>() {
+        assert_eq!(list_conflicts(&mut cluster, index), [], "index={index}");
+    }
+}
+
+/// Returns a cluster in which nodes 3 and 4 have joined and nodes 1 and 2 are drained, and the images from before.
+fn create_grown_cluster() -> (Cluster, Vec<Table>, Vec<DiskImage>) {
+    let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
+    (3..5).for_each(|index| add_machine(&mut cluster, index));
+    cluster.advance_time(20 * SECOND);
+    for index in 1..3 {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.execute_admin_request(0, AdminRequest::DrainNode { node_id }).unwrap();
+    }
+    cluster.advance_time(60 * SECOND);
+    write_value(&mut cluster, &tables, 0, 1);
+    (cluster, tables, images)
+}
+
+fn remove_drained_nodes(cluster: &mut Cluster) {
+    for index in 1..3 {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.crash_node(index);
+        cluster.advance_time(10 * SECOND);
+        remove_node(cluster, 0, node_id);
+    }
+    cluster.advance_time(5 * SECOND);
+}
+
+#[test]
+fn test_later_nodes_that_are_a_quorum_refuse_clients() {
+    let (mut cluster, tables, images) = create_grown_cluster();
+    restore_nodes(&mut cluster, &images, &[0, 1, 2], Duration::ZERO);
+    cluster.advance_time(10 * SECOND);
+    write_value(&mut cluster, &tables, 0, 2);
+    (3..5).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0));
+    assert_eq!(
+        list_conflicts(&mut cluster, 0),
+        ["3", "4"].map(|address| (address.into(), HistoryConflictKind::Refused))
+    );
+}
+
+#[test]
+fn test_removed_nodes_on_old_disks_do_not_stop_their_cluster() {
+    let (mut cluster, tables, images) = create_grown_cluster();
+    remove_drained_nodes(&mut cluster);
+    restore_nodes(&mut cluster, &images, &[1, 2], 10 * SECOND);
+    for index in [0, 3, 4] {
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), tables.len());
+    }
+}
+
+/// Returns how many tables have the abandoned value on any node, after the only node that both histories have starts first.
+fn count_abandoned_values_after_replacement(history: Option<DeclaredHistory>) -> usize {
+    let (mut cluster, tables, images) = create_grown_cluster();
+    remove_drained_nodes(&mut cluster);
+    cluster.configs[..3].iter_mut().for_each(|config| config.history = history);
+    restore_nodes(&mut cluster, &images, &[0, 1, 2], 5 * SECOND);
+    (0..5).map(|index| count_tables_with_value(&mut cluster, &tables, index, 1)).sum()
+}
+
+#[test]
+fn test_named_history_stops_later_nodes_that_have_replaced_the_restored_ones() {
+    assert_eq!(count_abandoned_values_after_replacement(Some(HISTORY)), 0);
+}
+
+#[test]
+#[should_panic(expected = "stated limit 293")]
+fn test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones() {
+    assert_eq!(count_abandoned_values_after_replacement(None), 0, "stated limit 293");
+}
+
+#[test]
+fn test_history_name_that_stays_configured_stops_no_node() {
+    let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    cluster.configs.iter_mut().for_each(|config| config.history = Some(HISTORY));
+    restore_nodes(&mut cluster, &images, &[0, 1, 2], SECOND);
+    add_machine(&mut cluster, 3);
+    cluster.advance_time(20 * SECOND);
+    write_value(&mut cluster, &tables, 0, 2);
+    for history in [Some(HISTORY), None] {
+        cluster.configs[1].history = history;
+        restore_nodes(&mut cluster, &images, &[1], 20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 2);
+    }
+}

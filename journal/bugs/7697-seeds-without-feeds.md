@@ -1,0 +1,11 @@
+# Bug 697, second half: some seeds checked no index, stream or backup
+
+**Found by** the independent tests, when they compared the simulator's scenarios with the guarantees.
+
+**Cause.** The seeds of old copies and of lost groups share a function that runs the workloads, and it started no feed and no backup. The profile of five controller replicas switched both off.
+
+**Fix.** That function now runs and verifies them whenever the profile has them, and the large profile keeps them. The new seeds of [bug 420](7420-rollback-omits-a-node.md) use it too.
+
+**Limit.** The feeds and the backup start after the rollback or the recovery, so no seed follows one index, stream or backup through it. In the seeds of old copies they do run beside the abandoned nodes.
+
+**Test.** `test_omitted_node_seeds_pass` in `crates/sim/tests/seeds.rs` requires that an index, a stream and a restore were verified.
