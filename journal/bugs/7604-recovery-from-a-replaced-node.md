@@ -29,8 +29,14 @@ The report suggested delaying the end of the rejoin while an unknown node has a 
 
 **Cost.** The command waits up to 4 s on a node that has just started. While the controller is unreachable, each process sends up to four more pings a second.
 
+**A second case.** The independent test of the operator's tools showed that this fix missed a controller that still has its quorum on two new nodes. Those reach it, so neither pinged A, unless A was one of its two successors.
+The command through A again kept 20 of 520 items. `status` through D then counted A's leaders, which refuse D's requests, and showed no unavailable group.
+Now each member of the controller pings every data node that is down, twice a second. Letting all nodes do so would open a connection from each of them to every node that returns.
+A node names no leader to an unknown data node of another history. The tests are `test_replaced_node_learns_of_a_controller_that_has_its_quorum_before_a_recovery` and `test_status_counts_no_leader_that_was_recovered_in_another_history`.
+
 **Limits.**
 
 - A rollback of all disks can lose the controller's majority before that has elected a leader. If the operator then removes all other restored nodes and leaves a later node running, the last one takes that node's map. Its input is the same as A's.
 - If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
 - A node whose address D's map has as removed gets no ping.
+- If the network separates A from all new nodes, A cannot know of them, and the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.

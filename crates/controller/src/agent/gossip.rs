@@ -8,8 +8,8 @@
 //! node does, because a gateway can be the only peer that knows of a growth since its disk was copied. So does a node
 //! whose controller is lost, because a gateway can be the only peer with the last version.
 //!
-//! A member that does not reach the controller also pings the data nodes that are down. One that returns can have missed
-//! the arrival of every running node, and must learn of them before it takes part in a recovery.
+//! The controller's members also ping the data nodes that are down, and so does any member that does not reach it. A node
+//! that returns can have missed the arrival of every running node, and must learn of them before it takes part in a recovery.
 
 use super::Agent;
 use super::known_nodes::{DiskState, PeerKind};
@@ -23,7 +23,7 @@ use std::{collections::BTreeSet, time::Duration};
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
 const REDISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const SUCCESSOR_COUNT: usize = 2;
-/// The most nodes that are down, and that a member pings in one interval.
+/// The most nodes that are down, and that a node outside the controller pings in one interval.
 const DOWN_PING_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -162,9 +162,11 @@ impl Agent {
         let iterate_members = || self.copy.published.iterate_nodes_from(own.id).filter(is_other_member);
         let mut addresses: BTreeSet<&PeerAddress> =
             iterate_members().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
-        if own.shard_index == 0 && !self.is_controller_reachable(now) {
-            let is_down =
-                |node: &&NodeRecord| node.state != NodeState::Up && node.shard_index == 0 && !node.is_gateway_only;
+        let is_down =
+            |node: &&NodeRecord| node.state != NodeState::Up && node.shard_index == 0 && !node.is_gateway_only;
+        if map.get_controller_members().contains(&own.id) {
+            addresses.extend(iterate_members().filter(is_down).map(|node| &node.peer_address));
+        } else if own.shard_index == 0 && !self.is_controller_reachable(now) {
             let down_nodes = Vec::from_iter(iterate_members().filter(is_down));
             for _ in 0..DOWN_PING_COUNT.min(down_nodes.len()) {
                 addresses.insert(&down_nodes[self.gossip.down_ping_count % down_nodes.len()].peer_address);

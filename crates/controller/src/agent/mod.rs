@@ -298,7 +298,17 @@ impl Agent {
                 let answer = match query {
                     Query::Reserve { cluster_id } => Some(self.answer_reservation(now, &address, cluster_id)),
                     _ if !is_same_cluster => None,
-                    Query::Describe => Some(self.describe_node(now, node)),
+                    Query::Describe => {
+                        let mut answer = self.describe_node(now, node);
+                        // The node's leaders refuse the requests of such a sender.
+                        if let Answer::Description(description) = &mut answer
+                            && kind == PeerKind::UnknownDataNode
+                            && !has_same_history
+                        {
+                            description.groups.clear();
+                        }
+                        Some(answer)
+                    }
                     Query::DescribeSurvivors => Some(self.describe_survivors(now, node)),
                     Query::StartChecksums(group_ids) => {
                         let groups = node.list_led_groups().into_iter().filter(|group| group_ids.contains(&group.id));

@@ -3,7 +3,7 @@
 use crate::harness::*;
 use crate::reboots::reboot_node;
 use crate::rollbacks::{EXTRA_INDEX, create_cluster_with_gateway};
-use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult};
+use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, GroupHealth};
 use coppicedb_model::{Direction, KeyRange, Update, WriteKind};
 use coppicedb_node::NodeConfig;
 use coppicedb_protocol::*;
@@ -198,6 +198,71 @@ fn test_recovery_is_refused_while_an_unknown_node_makes_contact() {
     reboot_node(&mut cluster, 0);
     node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
     assert_refused(recover_groups(&mut cluster, 0, true), "the node at 3");
+}
+
+/// Like [`lose_peers_of_replacement`], but nodes 3 and 4 are a majority of the controller, and neither is one of the two
+/// predecessors of node 0 in the order of the ids.
+fn lose_peers_beside_live_controller() -> (Cluster, Table, [NodeId; 2]) {
+    let create_cluster = |seed| {
+        let mut cluster = Cluster::bootstrap_cluster(3, seed, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        table.put_items(&mut cluster, 0, 0..8, 1);
+        cluster.advance_time(3 * SECOND);
+        let [replaced_id] = crash_nodes(&mut cluster, [0]);
+        for index in [3, 4] {
+            let join_addresses = [1, 2].map(create_address).into();
+            cluster.add_node_with_config(NodeConfig { join_addresses, ..NodeConfig::new(create_address(index)) });
+        }
+        let mut indexes = [1, 2, 3, 4];
+        indexes.sort_by_key(|&index| replaced_id.0.wrapping_sub(cluster.get_node(index).get_node_id().0));
+        (indexes[0].max(indexes[1]) == 2).then_some((cluster, table))
+    };
+    let (mut cluster, table) = (1..).find_map(create_cluster).unwrap();
+    cluster.advance_time(60 * SECOND);
+    let node_id = cluster.get_node(1).get_node_id();
+    cluster.execute_admin_request(3, AdminRequest::DrainNode { node_id }).unwrap();
+    cluster.poll_until(|cluster| cluster.get_node(1).get_replica_host().list_groups().is_empty());
+    cluster.execute_admin_request(3, AdminRequest::CancelDrain { node_id }).unwrap();
+    cluster.advance_time(60 * SECOND);
+    table.put_items(&mut cluster, 3, 0..8, 2);
+    cluster.advance_time(3 * SECOND);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    cluster.advance_time(6 * SECOND);
+    cluster.find_leader(GroupId::CONTROLLER);
+    (cluster, table, node_ids)
+}
+
+#[test]
+fn test_replaced_node_learns_of_a_controller_that_has_its_quorum_before_a_recovery() {
+    let (mut cluster, table, node_ids) = lose_peers_beside_live_controller();
+    reboot_node(&mut cluster, 0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    let result = recover_groups(&mut cluster, 0, true);
+    assert!(matches!(&result, Ok(AdminResponse::GroupRecovery(recovery)) if !recovery.has_controller), "{result:?}");
+    cluster.wait_for_replication();
+    table.assert_values(&mut cluster, 0, 0..8, 2);
+}
+
+#[test]
+fn test_status_counts_no_leader_that_was_recovered_in_another_history() {
+    let (mut cluster, _, node_ids) = lose_peers_beside_live_controller();
+    let list_unavailable_groups = |cluster: &mut Cluster| match cluster.execute_admin_request(3, AdminRequest::Status) {
+        Ok(AdminResponse::Status(status)) => {
+            let groups = status.groups.into_iter().filter(|group| group.health == GroupHealth::Unavailable);
+            Vec::from_iter(groups.map(|group| group.id))
+        }
+        result => panic!("result={result:?}"),
+    };
+    let expected_group_ids = list_unavailable_groups(&mut cluster);
+    assert!(!expected_group_ids.is_empty());
+    cluster.blocked_links.extend([(0, 3), (3, 0), (0, 4), (4, 0)]);
+    reboot_node(&mut cluster, 0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    recover_groups(&mut cluster, 0, true).unwrap();
+    cluster.queued_frames.clear();
+    cluster.heal_network();
+    cluster.advance_time(5 * SECOND);
+    assert_eq!(list_unavailable_groups(&mut cluster), expected_group_ids);
 }
 
 /// Returns a cluster whose node 0 has been recovered from the loss of the other two.
