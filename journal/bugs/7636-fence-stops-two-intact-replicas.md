@@ -25,6 +25,9 @@ If the claim was wrong and the group needs the fenced member, the group still wa
 **A new failure of the simulator.** A removal that was proposed while the member was silent can commit after its return. Seed 1000120 then counted it as a healthy voter that was dropped.
 The check now counts a voter only if it has answered ever since the change was proposed.
 
+**A gap in that fix.** The independent test of the operator's tools removed C and then started it, as `remove-node` advises. Replicas asked no member of a removed node, so its fence stayed.
+It answered heartbeats and was never checked, so its leader also changed no member for as long as it ran. Such a member is now asked too, and delays only the end of its own fence (`test_fenced_member_of_a_removed_node_counts_and_is_replaced`).
+
 ## An interrupted boot made `trust-disk` refuse a current disk
 
 **Cause.** A rejoin sent its new generation before the record was synced. After another power loss, the next boot had the same count with another random suffix. In one case of two that was lower, so a peer declared the disk outdated.

@@ -6,7 +6,8 @@
 //!
 //! Invariant: a replica lifts its fences only after every fenced member has reported, under a nonce from after the latest
 //! fence, this replica's term and a log that is a prefix of this replica's. No such member then has an entry that the
-//! trusted disk has forgotten and this replica lacks, and none leads a later term from which it could get one.
+//! trusted disk has forgotten and this replica lacks, and none leads a later term from which it could get one. A member of a
+//! removed node delays only the end of its own fence. It is still asked, because the group can need it for its quorum.
 
 use std::collections::BTreeMap;
 
@@ -27,14 +28,12 @@ impl Replica {
         self.fence_check = None;
     }
 
-    /// Returns the fenced members of the applied configuration and of all later ones, unless their nodes are removed.
+    /// Returns the fenced members of the applied configuration and of all later ones.
     fn list_fenced_members(&self, context: &Context) -> Vec<ReplicaId> {
         let later_configurations = self.core.get_log().iterate_configurations_after(self.core.raft.raft_log.applied);
         let mut ids: Vec<_> = self.core.get_configuration().iterate_members().collect();
         later_configurations.for_each(|configuration| ids.extend(configuration.iterate_members()));
-        ids.retain(|&id| {
-            id != self.core.id && context.is_fenced(self.core.group_id, id) && !context.cluster.is_removed(id)
-        });
+        ids.retain(|&id| id != self.core.id && context.is_fenced(self.core.group_id, id));
         ids.sort_unstable();
         ids.dedup();
         ids
@@ -55,15 +54,17 @@ impl Replica {
             self.fence_check = None;
             return Vec::new();
         }
-        let is_verified = |id| {
+        let is_verified = |id: &ReplicaId| {
             let report = self.fence_check.as_ref().and_then(|check| check.reports.get(id));
             report.is_some_and(|report| report.term == self.core.raft.term && self.has_log_prefix(report.last))
         };
         // Before that, this replica's log can end with entries that the leader of its term is about to replace.
         let follows_leader = self.core.get_last_position().term == self.core.raft.term;
-        if follows_leader && ids.iter().all(is_verified) {
+        let are_others_verified = ids.iter().all(|id| is_verified(id) || context.cluster.is_removed(*id));
+        let verified_ids = Vec::from_iter(ids.iter().copied().filter(is_verified));
+        if follows_leader && are_others_verified && !verified_ids.is_empty() {
             self.fence_check = None;
-            return ids;
+            return verified_ids;
         }
         let create_check = || FenceCheck { nonce: context.rng.u64(1..), reports: BTreeMap::new() };
         let nonce = self.fence_check.get_or_insert_with(create_check).nonce;

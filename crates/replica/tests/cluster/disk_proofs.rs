@@ -332,6 +332,21 @@ fn test_trusted_disk_serves_with_the_member_that_it_has_fenced() {
 }
 
 #[test]
+fn test_fenced_member_of_a_removed_node_counts_and_is_replaced() {
+    let mut cluster = create_cluster(4);
+    cluster.kill_process(2);
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    lose_the_peer_of_a_trusted_disk(&mut cluster);
+    cluster.remove_node(cluster.machines[2].node_id);
+    cluster.start_machine(2);
+    cluster.write_durably(GROUP);
+    cluster.start_machine(1);
+    cluster.set_placement(GROUP, vec![0, 1, 3]);
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_fenced_former_leader_loses_its_uncommitted_entries_and_then_counts() {
     let mut cluster = create_cluster(3);
     cluster.set_placement(GROUP, vec![2, 0, 1]);
