@@ -451,11 +451,18 @@ fn create_groups(
     }
     for target in &mut targets {
         while target.len() < replica_count
-            && let Some(cost) = layout.choose_node(target, layout.nodes[target[0]].shard_index, 0, |_| true)
+            && let Some(cost) = choose_follower(layout, target)
         {
             layout.set_membership(cost.node, target, true);
             target.push(cost.node);
         }
     }
     targets.iter().map(|target| PlacementMove::CreateGroup { target_members: layout.get_ids(target) }).collect()
+}
+
+/// Returns the next member of a new group. It has the leader's shard index, unless another one shares fewer failure domains.
+fn choose_follower(layout: &Layout<'_>, target: &[NodeIndex]) -> Option<Cost> {
+    let (first_index, shard_count) = (layout.nodes[target[0]].shard_index, layout.get_shard_count());
+    let shard_indexes = (0..shard_count).map(|offset| (first_index + offset) % shard_count);
+    shard_indexes.filter_map(|index| layout.choose_node(target, index, 0, |_| true)).min_by_key(|cost| cost.conflicts)
 }

@@ -126,3 +126,22 @@ fn test_target_that_shrinks_loses_its_removed_node_and_not_its_retired_shard() {
         }
     }
 }
+
+#[test]
+fn test_new_group_takes_another_shard_index_to_reach_a_zone() {
+    let (mut model, _) = create_model_with_two_shards(0, 6, 3);
+    let zone = model.map.nodes.values().next().unwrap().zone.clone();
+    let first_shards = model.map.nodes.values().filter(|node| node.zone == zone && node.shard_index == 0);
+    for node_id in Vec::from_iter(first_shards.map(|node| node.id)) {
+        model.set_state(node_id, NodeState::Down, false);
+    }
+    model.map.settings.groups_per_thread *= 2;
+    let mut new_group_count = 0;
+    for placement_move in plan_placement(&model.map, &model.observations) {
+        let PlacementMove::CreateGroup { target_members } = placement_move else { continue };
+        let zones = BTreeSet::from_iter(target_members.iter().map(|node_id| &model.map.nodes[node_id].zone));
+        assert_eq!(zones.len(), 3, "target_members={target_members:?}");
+        new_group_count += 1;
+    }
+    assert!(new_group_count > 0);
+}
