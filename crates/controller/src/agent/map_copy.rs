@@ -343,14 +343,6 @@ impl Agent {
         if copy.is_unconfirmed() {
             Arc::make_mut(&mut map).is_unconfirmed = true;
         }
-        // The node that took the command can have had a map without some shards of the removed process. A shard that
-        // still reports can have outlived the directory of its shard 0, so only the controller's verdict counts.
-        for shard in map.nodes.values().filter(|node| node.state == NodeState::Down && !map.is_unconfirmed) {
-            let process_id = shard.process_id;
-            if copy.removed_nodes.contains(&process_id) || map.is_node_removed(process_id) {
-                copy.has_unwritten_changes |= copy.removed_nodes.insert(shard.id);
-            }
-        }
         copy.removed_nodes.retain(|&id| !map.is_node_removed(id));
         copy.moved_nodes
             .retain(|id, (old, new)| old != new && map.nodes.get(id).is_some_and(|n| n.peer_address == *old));

@@ -70,11 +70,32 @@ impl Controller {
         if has_outlived_rollback {
             return;
         }
-        for removed_id in report.removed_nodes {
+        for &removed_id in &report.removed_nodes {
             self.state.set_node_state(removed_id, NodeState::Removed);
+        }
+        // The map can lack shard 0 of a removed process.
+        if report.removed_nodes.iter().any(|node_id| !self.state.get_map().nodes.contains_key(node_id)) {
+            self.remove_silent_shards(now, &report.removed_nodes);
         }
         for group in report.groups {
             self.apply_group_report(now, node_id, group);
+        }
+    }
+
+    /// Removes the shards whose process is removed in the map or is among `removed_ids`, since the node that took the command
+    /// can have lacked them. A shard can outlive the directory of its shard 0, and then reports another process, so it
+    /// must have been silent under this leader.
+    fn remove_silent_shards(&mut self, now: MonotonicTime, removed_ids: &[NodeId]) {
+        let map = self.state.get_map();
+        let is_silent =
+            |id| self.observations.nodes.get(&id).is_some_and(|node| now - node.reported_at > get_down_timeout(map));
+        let shards = map.nodes.values().filter(|node| {
+            node.state == NodeState::Down
+                && (map.is_node_removed(node.process_id) || removed_ids.contains(&node.process_id))
+                && is_silent(node.id)
+        });
+        for shard_id in Vec::from_iter(shards.map(|node| node.id)) {
+            self.state.set_node_state(shard_id, NodeState::Removed);
         }
     }
 
@@ -158,6 +179,7 @@ impl Controller {
         }
         self.store_replica_count();
         self.detect_node_failures(now);
+        self.remove_silent_shards(now, &[]);
         self.detect_group_failures(now);
     }
 

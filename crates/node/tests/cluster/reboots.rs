@@ -4,6 +4,7 @@ use crate::harness::*;
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::*;
+use coppicedb_storage::memory::MemoryDisk;
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -290,4 +291,28 @@ fn test_removal_of_a_process_covers_the_shard_that_no_stored_map_has() {
 
     cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
     cluster.poll_until(|cluster| cluster.get_node(0).get_map().is_node_removed(shard_id));
+}
+
+#[test]
+fn test_removal_of_a_lost_first_shard_spares_a_shard_that_has_yet_to_report_its_new_process() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let node_id = cluster.get_node(2).get_node_id();
+    let peer_address = format_shard_address(&cluster.configs[2].peer_address, 1);
+    let config = NodeConfig { peer_address, process_id: Some(node_id), shard_index: 1, ..cluster.configs[2].clone() };
+    cluster.add_node_with_config(config);
+    let shard_id = cluster.get_node(3).get_node_id();
+    cluster.advance_time(20 * SECOND);
+    (2..4).for_each(|index| cluster.crash_node(index));
+    cluster.advance_time(6 * SECOND);
+    reboot_node(&mut cluster, 1);
+    cluster.disks[2] = MemoryDisk::new(cluster.allocate_id());
+    cluster.start_node(2);
+    cluster.configs[3].process_id = Some(cluster.get_node(2).get_node_id());
+    cluster.start_node(3);
+    cluster.advance_time(5 * SECOND);
+    assert_eq!(cluster.get_node(0).get_map().nodes[&shard_id].state, NodeState::Down);
+
+    cluster.execute_admin_request(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    cluster.advance_time(10 * SECOND);
+    assert_eq!(cluster.get_node(0).get_map().nodes[&shard_id].state, NodeState::Up);
 }
