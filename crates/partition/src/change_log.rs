@@ -212,7 +212,12 @@ impl ChangeLog {
         if archived.sequence < state.archived.sequence {
             return None;
         }
-        if archived.logged_bytes > state.freed_bytes {
+        if archived.logged_bytes > state.end.logged_bytes {
+            // This leader is deposed, or the position is of a history that a rollback has undone.
+            delete_bundles(store, Timestamp(u64::MAX - 1));
+            state.freed_bytes = state.end.logged_bytes;
+            state.end.gap_count += 1;
+        } else if archived.logged_bytes > state.freed_bytes {
             delete_bundles(store, archived.sequence);
             state.freed_bytes = archived.logged_bytes;
         }

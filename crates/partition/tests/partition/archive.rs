@@ -51,6 +51,17 @@ fn test_mark_is_answered_only_once_it_is_committed() {
 }
 
 #[test]
+fn test_archived_position_beyond_the_end_of_the_log_is_a_gap() {
+    let mut cluster = Cluster::new();
+    mark_log(&mut cluster, LogPosition::default());
+    cluster.write_item(create_put(&create_key("player", 0), 1));
+    let end = mark_log(&mut cluster, LogPosition::default()).end;
+    let mark = mark_log(&mut cluster, LogPosition { logged_bytes: end.logged_bytes + 1, ..end });
+    assert_eq!((mark.end.logged_bytes, mark.end.gap_count, mark.is_backlogged), (end.logged_bytes, 1, false));
+    assert_eq!(mark_log(&mut cluster, mark.end).end.gap_count, 1);
+}
+
+#[test]
 fn test_put_follows_no_prepared_put_while_changes_are_logged() {
     let mut cluster = Cluster::new();
     let timestamp = mark_log(&mut cluster, LogPosition::default()).resolved;
