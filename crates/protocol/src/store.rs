@@ -77,6 +77,11 @@ pub trait GroupStore {
         false
     }
 
+    /// Returns whether any voter's disk is full, even if the others can commit without it.
+    fn has_full_voter(&self) -> bool {
+        self.is_disk_full()
+    }
+
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
     /// [`crate::GroupLeader::handle_prefetch`] will receive `request_id`. A prefetch changes only how long a read
     /// takes.

@@ -191,6 +191,8 @@ pub struct EngineStatus {
     pub stalled_compaction_tick_count: u32,
     /// Whether compaction is so far behind that bulk writes should wait.
     pub is_near_backlog: bool,
+    /// Whether a compaction is running.
+    pub is_compacting: bool,
     /// Whether the process can open so few further files that the disk should count as full.
     pub lacks_descriptors: bool,
     /// Whether reads often wait for the disk, so that they should be prefetched.

@@ -284,6 +284,26 @@ impl WriteBuffer {
         self.dropped_spaces.insert(index, spaces);
     }
 
+    /// Applies `changes`, which were made on top of this buffer. Each deletion leaves a tombstone, because the base can
+    /// have received this buffer already.
+    pub(crate) fn apply_changes(&mut self, changes: &Self) {
+        changes.dropped_spaces.iter().for_each(|spaces| self.drop_spaces(spaces.clone()));
+        for (space, source) in changes.iterate_spaces() {
+            self.update_space(space, |buffer| {
+                for (start, end) in &source.deleted_ranges {
+                    buffer.delete_range(&KeyRange { start: start.clone(), end: end.clone() });
+                }
+                for (key, value) in source.iterate_entries() {
+                    if let Some(entry) = buffer.entries.find_entry(key).get_mut() {
+                        entry.is_new = false;
+                    }
+                    let value = value.map(|value| buffer.arena.copy_value(value));
+                    buffer.write_entry(key, value, false);
+                }
+            });
+        }
+    }
+
     /// Returns the estimated memory use.
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes

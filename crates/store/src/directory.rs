@@ -118,9 +118,11 @@ pub trait Directory: Send + Sync {
     /// Creates a file, or replaces one without changing what its readers see. Until it is finished it can hold the
     /// bytes of a removed file of about `expected_bytes`.
     fn create_file(&self, name: FileName, expected_bytes: u64, purpose: IoPurpose) -> io::Result<Box<dyn FileWriter>>;
-    /// Durably writes `data` at the start of a file, and creates the file if it is absent. The file never shrinks, so
+    /// Durably writes `data` at the start of a file, and creates the file if it is absent. The file does not shrink, so
     /// data of the same length needs no free space. A crash can leave any mixture of the old and new sectors.
     fn overwrite_file(&self, name: FileName, data: &[u8]) -> io::Result<()>;
+    /// Frees what an existing file has beyond `size_bytes`. A crash can undo that.
+    fn shrink_file(&self, name: FileName, size_bytes: u64) -> io::Result<()>;
     /// Removes a file if it exists. No [`File`] of it may remain, because its space can be overwritten at once.
     fn remove_file(&self, name: FileName) -> io::Result<()>;
     /// Makes earlier creations and removals durable.

@@ -26,6 +26,8 @@ const HEADER_BYTES: usize = 4 + 8 + 8;
 const FILE_COUNT: u8 = 4;
 /// A copy is invalid if it fails this many reads.
 const READ_ATTEMPT_COUNT: usize = 3;
+/// A file grows ahead of the manifest by its size, or by this much if that is less.
+const MAX_HEADROOM_BYTES: u64 = 1 << 20;
 
 /// The contents of one generation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +46,22 @@ struct ValidCopy {
     generation: u64,
     /// With the header and the checksum.
     encoded: Vec<u8>,
+}
+
+impl ValidCopy {
+    fn get_padded_bytes(&self) -> u64 {
+        self.encoded.len().next_multiple_of(BLOCK_BYTES) as u64
+    }
+
+    /// Returns the length of a file that grows or shrinks for it. A full volume can then commit the removal of tables.
+    fn compute_file_bytes(&self) -> u64 {
+        self.get_padded_bytes() + self.get_padded_bytes().min(MAX_HEADROOM_BYTES)
+    }
+
+    /// The checkpoint metadata includes unapplied log entries, so a burst can enlarge the files by many megabytes.
+    fn is_oversized(&self, file_bytes: u64) -> bool {
+        file_bytes > self.compute_file_bytes() / 2 * 3 + MAX_HEADROOM_BYTES
+    }
 }
 
 fn list_pair(generation: u64) -> [u8; 2] {
@@ -146,6 +164,19 @@ impl Manifest {
 
     /// Durably writes `record` as the next generation. After an error, a start can read either generation.
     pub fn commit_record(&mut self, directory: &dyn Directory, record: &ManifestRecord) -> Result<(), StoreError> {
+        self.write_generation(directory, record)?;
+        let copy = self.current.as_ref().expect("it was written");
+        if !self.allocated_bytes.iter().any(|file_bytes| copy.is_oversized(*file_bytes)) {
+            return Ok(());
+        }
+        // The other pair can shrink only once it has a smaller generation.
+        match self.write_generation(directory, record) {
+            Err(StoreError::NoSpace(_)) => Ok(()),
+            result => result,
+        }
+    }
+
+    fn write_generation(&mut self, directory: &dyn Directory, record: &ManifestRecord) -> Result<(), StoreError> {
         let generation = self.current.as_ref().map_or(0, |copy| copy.generation + 1);
         let record = postcard::to_stdvec(record).expect("a record has no type that postcard refuses");
         let mut encoded = FORMAT_VERSION.to_le_bytes().to_vec();
@@ -153,7 +184,28 @@ impl Manifest {
         encoded.put_u64_le(record.len() as u64);
         encoded.put_slice(&record);
         encoded.put_u64_le(xxh3_64(&encoded));
-        self.write_pair(directory, ValidCopy { generation, encoded })
+        let copy = ValidCopy { generation, encoded };
+        self.grow_pair(directory, &copy)?;
+        self.write_pair(directory, copy)
+    }
+
+    /// Allocates both files before either gets `copy`. A start that found one of them would need space for the other.
+    fn grow_pair(&mut self, directory: &dyn Directory, copy: &ValidCopy) -> Result<(), StoreError> {
+        let mut numbers = list_pair(copy.generation).to_vec();
+        numbers.retain(|number| copy.get_padded_bytes() > self.allocated_bytes[usize::from(*number)]);
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        let zeros = vec![0; copy.compute_file_bytes() as usize];
+        if let Err(error) = numbers.iter().try_for_each(|number| write_file(directory, *number, &zeros)) {
+            for number in numbers {
+                directory.shrink_file(FileName::Manifest(number), self.allocated_bytes[usize::from(number)]).ok();
+            }
+            return Err(error);
+        }
+        sync_directory(directory)?;
+        numbers.into_iter().for_each(|number| self.allocated_bytes[usize::from(number)] = zeros.len() as u64);
+        Ok(())
     }
 
     /// Returns whether the device has both copies of the current generation, and their size.
@@ -170,23 +222,32 @@ impl Manifest {
 
     fn write_pair(&mut self, directory: &dyn Directory, copy: ValidCopy) -> Result<(), StoreError> {
         let mut data = copy.encoded.clone();
-        let size_bytes = data.len().next_multiple_of(BLOCK_BYTES);
+        let (size_bytes, file_bytes) = (copy.get_padded_bytes(), copy.compute_file_bytes());
         for number in list_pair(copy.generation) {
-            let name = FileName::Manifest(number);
             let allocated_bytes = &mut self.allocated_bytes[usize::from(number)];
-            // A file grows ahead of the manifest, so that a full volume can still commit the removal of tables.
-            let must_grow = size_bytes as u64 > *allocated_bytes;
-            data.resize(if must_grow { 2 * size_bytes } else { size_bytes }, 0);
-            let result = directory.overwrite_file(name, &data);
-            result.map_err(|error| StoreError::from_io(format_args!("cannot write file={name}"), &error))?;
+            let must_grow = size_bytes > *allocated_bytes;
+            data.resize(if must_grow { file_bytes } else { size_bytes } as usize, 0);
+            write_file(directory, number, &data)?;
             if must_grow {
                 sync_directory(directory)?;
-                *allocated_bytes = data.len() as u64;
+                *allocated_bytes = file_bytes;
+            } else if copy.is_oversized(*allocated_bytes) {
+                *allocated_bytes = file_bytes;
+                let name = FileName::Manifest(number);
+                let result = directory.shrink_file(name, file_bytes);
+                result.map_err(|error| StoreError::from_io(format_args!("cannot shrink file={name}"), &error))?;
             }
         }
         self.current = Some(copy);
         Ok(())
     }
+}
+
+fn write_file(directory: &dyn Directory, number: u8, data: &[u8]) -> Result<(), StoreError> {
+    let name = FileName::Manifest(number);
+    directory
+        .overwrite_file(name, data)
+        .map_err(|error| StoreError::from_io(format_args!("cannot write file={name}"), &error))
 }
 
 /// Like [`Directory::sync_directory`]. No failure of it can be retried.

@@ -14,9 +14,11 @@ use crate::jobs::cleanup::{finish_first_deletion, schedule_cleanup};
 use crate::jobs::dynamodb_format::{DataFile, write_manifests};
 use crate::jobs::import::incremental::{IncrementalImport, apply_export, close_fences};
 use crate::jobs::import::{ImportFormat, import_table};
-use crate::jobs::indexes::wait_for_indexes;
+use crate::jobs::indexes::{wait_for_indexes, wait_until_indexes_fit};
 use crate::jobs::lease::RENEWAL_INTERVAL;
-use crate::jobs::loading::{NewTable, delete_abandoned_tables, publish_tables, reserve_names, spread_tables};
+use crate::jobs::loading::{
+    NewTable, delete_abandoned_tables, publish_tables, reserve_names, run_until_disk_is_full, spread_tables,
+};
 use crate::jobs::owners::{JobOwners, claim_temporary_directory};
 use crate::jobs::replay::{ArchivedPoint, MergeTask, Sink};
 use crate::jobs::salvage::{StagedSalvage, wait_for_renewal};
@@ -280,15 +282,21 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         state.value.task_bytes = fetch_task_bytes(host).await?;
         state.save(host).await?;
     }
+    let creates_tables = !matches!(kind, JobKind::Export { .. } | JobKind::IncrementalImport(_));
     if !state.value.is_filled {
-        track_progress(host, state, async |progress| kind.run_tasks(host, job_id, progress).await).await??;
+        let run_tasks = async |progress: &Progress| {
+            let tasks = kind.run_tasks(host, job_id, progress);
+            if creates_tables { run_until_disk_is_full(host, tasks).await } else { tasks.await }
+        };
+        track_progress(host, state, run_tasks).await??;
         state.value.is_filled = true;
         state.save(host).await?;
     }
-    if matches!(kind, JobKind::Export { .. } | JobKind::IncrementalImport(_)) {
+    if !creates_tables {
         return Ok(());
     }
     if !state.value.is_committed {
+        wait_until_indexes_fit(host, job_id).await?;
         let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
         reserve_names(host, job_id, &tables).await?;
         state.value.is_committed = true;

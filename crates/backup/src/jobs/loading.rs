@@ -11,9 +11,13 @@ use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, GroupId, StoredTableName, TableChange, TablePublication, TableRecord,
     TableSettings,
 };
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{select, try_join_all},
+    stream,
+};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 /// The chunks that one task has in flight.
 const CHUNK_CONCURRENCY: usize = 4;
@@ -111,8 +115,37 @@ pub(crate) async fn send_load(host: &impl Host, request: ArchiveRequest) -> Resu
             response => return Ok(response),
         }
     }
-    let message = format!("a disk is still full after timeout={FULL_DISK_TIMEOUT:?}; free space or add nodes");
-    Err(BackupError::Permanent(message))
+    Err(create_full_disk_error())
+}
+
+fn create_full_disk_error() -> BackupError {
+    BackupError::Permanent(format!("a disk is still full after timeout={FULL_DISK_TIMEOUT:?}; free space or add nodes"))
+}
+
+/// Runs `work`, and fails like [`send_load`] once any group would refuse loads for that long. A full disk can also stall
+/// the work before it sends one.
+pub(crate) async fn run_until_disk_is_full(host: &impl Host, work: impl Future<Output = Result<()>>) -> Result<()> {
+    select(pin!(work), pin!(async { Err(wait_for_full_disk(host).await) })).await.factor_first().0
+}
+
+async fn wait_for_full_disk(host: &impl Host) -> BackupError {
+    let stays_full = async |group_id| {
+        for _ in 0..FULL_DISK_TIMEOUT.as_secs() {
+            let result = call_archive(host, Some(group_id), ArchiveRequest::Load(Vec::new())).await;
+            if !matches!(result, Ok(Some(ArchiveResponse::DiskFull))) {
+                return false;
+            }
+            host.sleep(Duration::from_secs(1)).await;
+        }
+        true
+    };
+    loop {
+        host.sleep(FULL_DISK_TIMEOUT).await;
+        let results = stream::iter(list_data_groups(&host.get_map())).map(stays_full);
+        if results.buffer_unordered(SOURCE_GROUP_CONCURRENCY).any(async |is_full| is_full).await {
+            return create_full_disk_error();
+        }
+    }
 }
 
 /// Returns the size of the next loads. Clients' writes wait behind a whole chunk in each connection, turn and log. See

@@ -37,6 +37,10 @@ pub(crate) fn find_work_kind(purpose: IoPurpose) -> Option<WorkKind> {
     }
 }
 
+fn has_second_name(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|metadata| metadata.is_symlink() || metadata.nlink() > 1)
+}
+
 struct OpenFile {
     reader: Arc<TableReader>,
     path: PathBuf,
@@ -212,7 +216,7 @@ impl Directory for TableDirectory {
             file.write_all_at(data, 0)?;
             file.sync_data()
         };
-        if !path.symlink_metadata().is_ok_and(|metadata| metadata.is_symlink() || metadata.nlink() > 1) {
+        if !has_second_name(&path) {
             return write_file(&path);
         }
         let replacement_path = self.path.join(REPLACEMENT_FILE_NAME);
@@ -220,6 +224,17 @@ impl Directory for TableDirectory {
         write_file(&replacement_path)?;
         fs::rename(replacement_path, path)?;
         self.sync_directory()
+    }
+
+    fn shrink_file(&self, name: FileName, size_bytes: u64) -> io::Result<()> {
+        let path = self.get_path(name);
+        if has_second_name(&path) || path.metadata()?.len() <= size_bytes {
+            return Ok(());
+        }
+        let file = fs::File::options().write(true).open(path)?;
+        file.set_len(size_bytes)?;
+        // A journaling file system reuses freed blocks only after a commit.
+        file.sync_all()
     }
 
     fn remove_file(&self, name: FileName) -> io::Result<()> {

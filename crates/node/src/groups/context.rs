@@ -88,9 +88,10 @@ impl GroupContext<'_> {
         if !request.is_client_write() {
             return None;
         }
-        // A backup frees the change logs only while it can save its state.
-        if self.host.lacks_space(group_id) && !self.is_backup_state_write(request) {
-            return Some(GroupError::DiskFull);
+        // A backup frees the change logs, and a failed job its tables, only while it can save its state. A full disk also
+        // causes a backlog, which lasts until then.
+        if self.host.lacks_space(group_id) {
+            return (!self.is_backup_state_write(request)).then_some(GroupError::DiskFull);
         }
         let is_in_batch = matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch);
         let get_members = || self.map.groups.get(&group_id).map_or(&[][..], |group| &group.members);

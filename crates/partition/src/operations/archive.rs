@@ -72,9 +72,9 @@ impl<'a> Archiver<'a> {
             ArchiveRequest::ReadPage { epoch, range } => {
                 self.read_base_page(context, *epoch, range)?.map(ArchiveResponse::Page)
             }
-            ArchiveRequest::Load(_) | ArchiveRequest::LoadTokens { can_use_reserve: false, .. }
-                if context.store.is_disk_full() =>
-            {
+            // A follower stores whatever the others commit, and without any free space it could not log the table's deletion.
+            ArchiveRequest::Load(_) if context.store.has_full_voter() => Some(ArchiveResponse::DiskFull),
+            ArchiveRequest::LoadTokens { can_use_reserve: false, .. } if context.store.is_disk_full() => {
                 Some(ArchiveResponse::DiskFull)
             }
             ArchiveRequest::Load(items) => self.load_items(context, items)?,

@@ -15,7 +15,7 @@ use crate::shape::Access;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
     FeedMark, FeedRequest, FeedResponse, FeedSchema, FeedValue, GroupError, GroupResponse, GroupStore, LeaderContext,
-    Limit, Overload, RequestId, Timestamp,
+    Limit, Overload, RequestId, TableState, Timestamp,
 };
 
 /// See [`coppicedb_protocol::Watermarks::is_recent`].
@@ -146,7 +146,13 @@ impl<'a> FeedExecutor<'a> {
         values: &mut Vec<(Key, FeedValue)>,
     ) -> Result<FeedResponse, BlockReason> {
         self.group.check_ownership(context, values.iter().map(|(key, _)| key), Purpose::Access)?;
-        if context.is_storage_saturated {
+        // The entries of a load wait for the same disks as its items.
+        let is_loading = |(key, _): &(Key, FeedValue)| {
+            let feed = context.map.feeds.get_feed(TableId::from_key(key));
+            let table = feed.and_then(|feed| context.map.tables.get(&feed.definition.table_id));
+            table.is_some_and(|table| table.get_state() == TableState::Loading)
+        };
+        if context.is_storage_saturated || (context.store.has_full_voter() && values.iter().any(is_loading)) {
             let overload = Overload::from_backlog(Limit::StorageBacklog, self.group.id);
             return Err(BlockReason::Refusal(GroupError::Overloaded(overload)));
         }

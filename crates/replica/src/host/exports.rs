@@ -95,9 +95,12 @@ impl Exports {
 impl ReplicaHost {
     /// Gives the requested exports their state, for the checkpoint that begins now.
     pub(super) fn attach_exports_to_checkpoint(&mut self) {
-        self.pin_exports();
+        // A running checkpoint is being replaced, so its exports get the state of the new one.
+        if !self.context.storage.is_checkpoint_running() {
+            self.pin_exports();
+        }
         self.context.exports.by_id.retain(|_, copy| {
-            if !matches!(copy.phase, Phase::Requested) {
+            if !matches!(copy.phase, Phase::Requested | Phase::Checkpointing(_)) {
                 return true;
             }
             let core = self.replicas.get_replica(copy.address.group_id).map(|replica| &replica.core);

@@ -52,12 +52,15 @@ impl ReplicaHost {
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
         let max_batch_bytes = self.context.config.max_batch_bytes;
         let lacks_space = leadership.lacks_space(&replica.core, &self.context);
+        let is_full = |&id| leadership.is_full(&replica.core, &self.context, id);
+        let has_full_voter = lacks_space || replica.core.get_configuration().voters.iter().any(is_full);
         Some(LeaderStore::new(
             &replica.core,
             &mut leadership.overlay,
             &mut self.context.storage,
             max_batch_bytes,
             lacks_space,
+            has_full_voter,
         ))
     }
 

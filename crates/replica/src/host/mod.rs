@@ -410,7 +410,7 @@ impl ReplicaHost {
 
     /// Starts a checkpoint now, unless one is running. One before a shutdown shortens the next recovery.
     pub fn begin_checkpoint(&mut self) -> Option<CheckpointId> {
-        if self.context.storage.is_checkpoint_running() {
+        if self.context.storage.is_checkpoint_running() && !self.context.storage.can_replace_checkpoint() {
             return None;
         }
         self.attach_exports_to_checkpoint();

@@ -154,6 +154,7 @@ pub struct LeaderStore<'a> {
     has_logged_entry: bool,
     initial_damaged_read_count: u64,
     lacks_space: bool,
+    has_full_voter: bool,
 }
 
 impl<'a> LeaderStore<'a> {
@@ -163,6 +164,7 @@ impl<'a> LeaderStore<'a> {
         storage: &'a mut Storage,
         max_batch_bytes: usize,
         lacks_space: bool,
+        has_full_voter: bool,
     ) -> Self {
         let term = core.raft.term;
         let commit_index = core.raft.raft_log.committed;
@@ -182,6 +184,7 @@ impl<'a> LeaderStore<'a> {
             has_logged_entry,
             initial_damaged_read_count,
             lacks_space,
+            has_full_voter,
         }
     }
 
@@ -219,6 +222,10 @@ impl<'a> LeaderStore<'a> {
 impl GroupStore for LeaderStore<'_> {
     fn is_disk_full(&self) -> bool {
         self.lacks_space
+    }
+
+    fn has_full_voter(&self) -> bool {
+        self.has_full_voter
     }
 
     fn has_failed(&self) -> bool {

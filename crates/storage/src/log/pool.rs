@@ -25,15 +25,20 @@ struct PoolState {
 
 impl PoolState {
     /// The number of spare segments grows with the log, so an idle node prewrites almost nothing.
+    fn compute_spare_count(&self) -> usize {
+        (1 + self.used_count / 2).min(MAX_SPARE_COUNT)
+    }
+
     fn needs_spare(&self) -> bool {
-        self.free_files.len() < (1 + self.used_count / 2).min(MAX_SPARE_COUNT)
+        self.free_files.len() < self.compute_spare_count()
     }
 }
 
 pub(crate) struct SegmentPool {
     pub file_system: Box<dyn FileSystem>,
     pub segment_bytes: u64,
-    max_free_count: usize,
+    /// The segments that the log fills between two checkpoints.
+    checkpoint_segment_count: usize,
     state: Mutex<PoolState>,
 }
 
@@ -41,8 +46,8 @@ impl SegmentPool {
     pub fn new(file_system: Box<dyn FileSystem>, config: &StorageConfig) -> Self {
         let segment_bytes =
             config.segment_bytes.clamp(MIN_FRAME_BYTES as u64, 1 << 30).next_multiple_of(BLOCK_BYTES as u64);
-        let max_free_count = (config.checkpoint_log_bytes / segment_bytes) as usize + 2 * MAX_SPARE_COUNT;
-        Self { file_system, segment_bytes, max_free_count, state: Mutex::default() }
+        let checkpoint_segment_count = (config.checkpoint_log_bytes / segment_bytes) as usize;
+        Self { file_system, segment_bytes, checkpoint_segment_count, state: Mutex::default() }
     }
 
     /// Returns whether no frame fits into a segment at `offset`.
@@ -69,11 +74,18 @@ impl SegmentPool {
     pub(super) fn release_file(&self, file_number: u64, is_prewritten: bool) {
         let mut state = self.state.lock();
         state.used_count -= usize::from(is_prewritten);
-        if is_prewritten && state.free_files.len() < self.max_free_count {
+        if is_prewritten && state.free_files.len() < self.checkpoint_segment_count + 2 * MAX_SPARE_COUNT {
             state.free_files.push(file_number);
         } else {
             state.obsolete_files.push(file_number);
         }
+    }
+
+    /// Makes the free segments obsolete that only a burst has needed. The log keeps enough to reach its next checkpoint.
+    pub fn release_surplus_segments(&self) {
+        let state = &mut *self.state.lock();
+        let kept_count = state.compute_spare_count().max(self.checkpoint_segment_count + 1).min(state.free_files.len());
+        state.obsolete_files.extend(state.free_files.drain(kept_count..));
     }
 
     pub(super) fn open_file(&self, file_number: u64) -> Result<Box<dyn File>, StorageError> {

@@ -160,7 +160,10 @@ impl Engine for MemoryDisk {
         let describe_error = |error| StorageError::from_io("cannot write the checkpoint", &error);
         let mut state = self.0.lock();
         state.count_operation().map_err(describe_error)?;
-        if changes.get_size_bytes() as u64 > state.get_free_bytes() {
+        // The buffer's memory also has the values that were replaced or deleted.
+        let entries = changes.iterate_spaces().flat_map(|(_, buffer)| buffer.iterate_entries());
+        let size_bytes: u64 = entries.map(|(key, value)| get_entry_bytes(key, value.unwrap_or(&Bytes::new()))).sum();
+        if size_bytes > state.get_free_bytes() {
             return Err(describe_error(std::io::ErrorKind::StorageFull.into()));
         }
         // An engine can read some of its data to place a checkpoint.

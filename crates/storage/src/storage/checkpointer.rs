@@ -23,7 +23,7 @@ pub(super) struct CheckpointBacklog {
 
 pub(super) struct Checkpointer {
     disk_identity: u64,
-    /// The last checkpoint that the engine has written.
+    /// The last checkpoint that the engine has written, or that was abandoned.
     written_id: CheckpointId,
     /// The checkpoint of the frozen write buffer, until the engine has written it.
     running: Option<CheckpointMetadata>,
@@ -108,6 +108,12 @@ impl Checkpointer {
         self.running = Some(CheckpointMetadata { format_version, disk_identity, id, sequence, position, state });
         self.backlog = CheckpointBacklog::default();
         Some(id)
+    }
+
+    /// Ends the running checkpoint, which no worker may be writing. Its id stays taken, since callers wait for later ones.
+    pub fn abandon_checkpoint(&mut self) {
+        assert!(!self.is_writing(), "a checkpoint is abandoned while it is written");
+        self.written_id = self.running.take().expect("a checkpoint is running").id;
     }
 
     /// Returns the checkpoint that the worker must write now.

@@ -122,12 +122,17 @@ impl Storage {
 
     /// Returns whether the write buffer or the log has grown so much during a checkpoint that the node should accept no
     /// replicated data either. A checkpoint that lacks space is exempt, because only replicated deletions free some.
+    ///
+    /// Below the disk reserve, that holds during any checkpoint or compaction. They free space only if they get some.
     pub fn is_buffer_limit_exceeded(&self) -> bool {
         let exceeds_limit = |size_bytes: u64, threshold_bytes: u64, factor: u64| {
             size_bytes.saturating_sub(self.config.max_unsynced_bytes) > threshold_bytes.saturating_mul(factor)
         };
-        self.checkpointer.is_writing()
-            && !self.checkpointer.is_out_of_space()
+        let is_checkpoint_advancing = self.checkpointer.is_writing() && !self.checkpointer.is_out_of_space();
+        if self.is_below_disk_reserve() {
+            return is_checkpoint_advancing || self.engine_status.is_compacting;
+        }
+        is_checkpoint_advancing
             && (exceeds_limit(self.layers.active.get_size_bytes() as u64, self.config.write_buffer_bytes, 2)
                 || exceeds_limit(self.checkpointer.get_backlog().log_bytes, self.config.checkpoint_log_bytes, 3))
     }
@@ -204,6 +209,9 @@ impl Storage {
         let usage = self.pool.file_system.get_usage();
         let usage = usage.map_err(|error| StorageError::Io(format!("cannot read the free disk space: {error}")));
         self.disk_usage = self.layers.latch_error(usage);
+        if self.is_below_disk_reserve() {
+            self.pool.release_surplus_segments();
+        }
         match self.engine.get_status() {
             Ok(status) => self.engine_status = status,
             Err(error) => _ = self.layers.failure.get_or_init(|| error),

@@ -131,15 +131,28 @@ impl Storage {
     /// A deletion frees no space before it reaches the engine, so a large one is enough, and on a full disk any change.
     pub fn needs_checkpoint(&self) -> bool {
         let backlog = self.checkpointer.get_backlog();
-        !self.checkpointer.is_running()
-            && (backlog.is_checkpoint_requested
-                || self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
-                || backlog.log_bytes >= self.config.checkpoint_log_bytes
-                || (backlog.tick_count >= RECLAIM_CHECKPOINT_TICKS
-                    && !self.layers.active.is_empty()
-                    && (self.get_health().is_full
-                        || backlog.tick_count >= MAX_CHECKPOINT_INTERVAL_TICKS
-                        || self.has_large_deletions())))
+        if self.checkpointer.is_running() {
+            return self.can_replace_checkpoint();
+        }
+        backlog.is_checkpoint_requested
+            || self.layers.active.get_size_bytes() as u64 >= self.config.write_buffer_bytes
+            || backlog.log_bytes >= self.config.checkpoint_log_bytes
+            || (backlog.tick_count >= RECLAIM_CHECKPOINT_TICKS
+                && !self.layers.active.is_empty()
+                && (self.get_health().is_full
+                    || backlog.tick_count >= MAX_CHECKPOINT_INTERVAL_TICKS
+                    || self.has_large_deletions()))
+    }
+
+    /// Returns whether [`Self::begin_checkpoint`] would replace a running checkpoint that lacks space. Otherwise the
+    /// deletions that have followed it could never free any.
+    pub fn can_replace_checkpoint(&self) -> bool {
+        self.checkpointer.is_out_of_space()
+            && !self.checkpointer.is_writing()
+            && self.checkpointer.get_backlog().tick_count >= RECLAIM_CHECKPOINT_TICKS
+            && !self.layers.active.is_empty()
+            // The replacement would have to wait for the log.
+            && !self.log_writer.is_out_of_space()
     }
 
     /// Returns whether the buffered deletions are worth a checkpoint of their own: soon if they free a quarter of the
@@ -152,20 +165,31 @@ impl Storage {
         (backlog.deleted_bytes + key_bytes) * period_count >= min_bytes
     }
 
-    /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running.
+    /// Starts a checkpoint of the store as it is now, together with `state`. Returns `None` while one is running,
+    /// unless [`Self::can_replace_checkpoint`].
     ///
     /// Recovery from it returns only the records appended after this call. The caller must therefore put whatever it
     /// still needs of earlier records into the store or into `state`.
     pub fn begin_checkpoint(&mut self, state: Bytes) -> Option<CheckpointId> {
         let position = self.log_writer.get_progress().position;
+        let is_replacement = self.can_replace_checkpoint();
+        if is_replacement {
+            self.checkpointer.abandon_checkpoint();
+        }
         let id =
             self.checkpointer.begin_checkpoint(self.format.version, self.get_appended_sequence(), position, state)?;
         self.maintenance.get_spill_queue().set_barrier();
-        self.layers.frozen = mem::take(&mut self.layers.active);
+        let changes = mem::take(&mut self.layers.active);
+        if is_replacement {
+            self.layers.frozen.apply_changes(&changes);
+            self.maintenance.get_released_buffers().lock().push(changes);
+        } else {
+            self.layers.frozen = changes;
+        }
         Some(id)
     }
 
-    /// Returns whether [`Self::begin_checkpoint`] would return `None`.
+    /// Returns whether a checkpoint has begun that the engine has not written yet.
     pub fn is_checkpoint_running(&self) -> bool {
         self.checkpointer.is_running()
     }

@@ -149,6 +149,73 @@ fn test_deletion_on_a_full_disk_is_checkpointed_and_frees_space() {
 }
 
 #[test]
+fn test_segments_that_a_burst_has_left_do_not_keep_the_disk_full() {
+    let disk = MemoryDisk::new(1);
+    let config = StorageConfig { checkpoint_log_bytes: 32 << 10, ..create_config() };
+    let mut opened = Storage::open(disk.create_disk(), config).unwrap();
+    (0..40).for_each(|_| sync_record(&mut opened, &[1; 8000]));
+    complete_checkpoint(&mut opened, "state");
+    disk.set_capacity(disk.get_used_bytes());
+    for _ in 0..3 {
+        opened.storage.handle_tick();
+        opened.run_jobs();
+    }
+    assert!(!opened.storage.get_health().is_full, "used_bytes={}", disk.get_used_bytes());
+}
+
+#[test]
+fn test_replicated_data_waits_for_a_checkpoint_below_the_disk_reserve() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    opened.storage.put(SPACE, b"key", &vec![3; 1 << 20]);
+    complete_checkpoint(&mut opened, "state");
+    disk.set_capacity(disk.get_used_bytes() + (64 << 10));
+    opened.storage.handle_tick();
+    opened.run_jobs();
+    assert!(opened.storage.get_health().is_full && !opened.storage.is_buffer_limit_exceeded());
+    opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    let job = opened.storage.take_checkpoint_job().unwrap();
+    assert!(opened.storage.is_buffer_limit_exceeded());
+    let event = opened.checkpoint_worker.run(job);
+    opened.storage.handle_event(event);
+    assert!(!opened.storage.is_buffer_limit_exceeded());
+}
+
+#[test]
+fn test_deletion_replaces_a_checkpoint_that_does_not_fit() {
+    let disk = MemoryDisk::new(1);
+    let mut opened = open_storage(&disk);
+    opened.storage.put(SPACE, b"old", b"value");
+    complete_checkpoint(&mut opened, "first");
+    disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+    opened.storage.put(SPACE, b"large", &vec![3; 1 << 20]);
+    opened.storage.put(SPACE, b"kept", b"frozen");
+    opened.storage.put(SPACE, b"replaced", b"frozen");
+    opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    let requested_id = opened.storage.request_checkpoint();
+    opened.storage.delete_range(SPACE, &KeyRange::from_prefix(b"l"));
+    opened.storage.put(SPACE, b"later", b"active");
+    opened.storage.put(SPACE, b"replaced", b"active");
+    opened.storage.delete(SPACE, b"old");
+    for _ in 0..30 {
+        assert!(!opened.storage.needs_checkpoint());
+        opened.storage.handle_tick();
+        opened.run_jobs();
+    }
+    assert!(opened.storage.get_health().is_full && opened.storage.needs_checkpoint());
+    opened.storage.begin_checkpoint("second".into()).unwrap();
+    opened.storage.handle_tick();
+    opened.run_jobs();
+    assert_eq!(opened.storage.get_durable_checkpoint(), requested_id);
+
+    drop(opened);
+    let mut opened = open_storage(&disk);
+    assert_eq!(opened.recovery.checkpoint_state, Some("second".into()));
+    let values = ["old", "large", "kept", "replaced", "later"].map(|key| opened.storage.get(SPACE, key.as_bytes()));
+    assert_eq!(values, [None, None, Some("frozen".into()), Some("active".into()), Some("active".into())]);
+}
+
+#[test]
 fn test_slow_checkpoint_is_reported_as_backlog() {
     let mut opened = open_storage(&MemoryDisk::new(1));
     let value = Bytes::from(vec![0; 2 * create_config().write_buffer_bytes as usize]);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use super::StoreSet;
 use super::contents::Contents;
@@ -101,6 +102,7 @@ impl Drop for Merge {
     fn drop(&mut self) {
         self.job = None;
         self.stores.merges.lock().remove(&self.store);
+        self.stores.running_merge_count.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -127,6 +129,7 @@ impl StoreSet {
         let (input_numbers, max_output_bytes) = (plan.get_input_numbers().clone(), plan.compute_max_output_bytes());
         let limit_bytes = plan.compute_output_limit(conditions.usage.free_bytes);
         merges.insert(store, (purpose, max_output_bytes.min(conditions.usage.free_bytes)));
+        self.running_merge_count.fetch_add(1, Ordering::Relaxed);
         let job = Some((MergeJob::new(plan, &self.config), JobOutputs::new(self, purpose)));
         Some(Merge {
             stores: Arc::clone(self),

@@ -199,6 +199,7 @@ impl Engine for StoreEngine {
         let totals = self.stores.get_totals();
         let scrubbed_bytes = self.stores.damage.lock().scrubbed_bytes;
         Ok(self.scheduler.complete_status(EngineStatus {
+            is_compacting: self.stores.running_merge_count.load(Ordering::Relaxed) > 0,
             used_bytes: totals.size_bytes + self.stores.imported_bytes.load(Ordering::Relaxed),
             memory_bytes: totals.memory_bytes + self.stores.memory_limits.block_cache_bytes as u64,
             mean_value_bytes: totals.mean_value_bytes,

@@ -43,6 +43,8 @@ pub struct StoreSet {
     pub(super) manifest: Mutex<Manifest>,
     pub(super) files: Mutex<FileRegistry>,
     pub(super) merges: Mutex<RunningMerges>,
+    /// The length of `merges`, whose lock is held while a merge is chosen.
+    pub(super) running_merge_count: AtomicU64,
     /// It is locked after `merges`.
     pub(super) failed_merges: Mutex<FailedMerges>,
     pub(super) damage: Mutex<DamageState>,
@@ -149,6 +151,7 @@ impl StoreSet {
             block_cache: BlockCache::new(memory_limits.block_cache_bytes),
             manifest: Mutex::new(manifest),
             merges: Mutex::default(),
+            running_merge_count: AtomicU64::new(0),
             failed_merges: Mutex::default(),
             damage: Mutex::new(damage),
             imported_bytes: AtomicU64::new(0),

@@ -395,6 +395,15 @@ impl Directory for MemoryDirectory {
         state.sync_file(&inode)
     }
 
+    fn shrink_file(&self, name: FileName, size_bytes: u64) -> io::Result<()> {
+        let mut state = self.0.lock();
+        state.count_operation(false)?;
+        let inode = Arc::clone(state.files.get(&name).ok_or(io::ErrorKind::NotFound)?);
+        Arc::make_mut(&mut inode.lock().data).truncate(size_bytes as usize);
+        state.recount_used_bytes();
+        Ok(())
+    }
+
     /// Destroys the contents, as the reuse of the file's space does.
     fn remove_file(&self, name: FileName) -> io::Result<()> {
         if let Some(inode) = self.0.lock().set_entry(name, None)? {

@@ -141,3 +141,26 @@ fn test_deletions_free_a_volume_that_has_no_space_for_a_whole_base() {
     assert_eq!((test.run_merges().0, test.count_items()), (0, ITEM_COUNT / 10));
     assert!(test.directory.sum_used_bytes() < used_bytes / 5, "used_bytes={}", test.directory.sum_used_bytes());
 }
+
+#[test]
+fn test_manifest_files_shrink_after_a_checkpoint_with_a_large_state() {
+    let test = SpaceTest::open(MemoryDirectory::new(1), StoreConfig::default());
+    for size_bytes in [4 << 20, 4 << 20, 100] {
+        test.engine.write_checkpoint(&WriteBuffer::default(), &vec![1; size_bytes]).unwrap();
+    }
+    assert!(test.directory.sum_used_bytes() < 64 << 10, "used_bytes={}", test.directory.sum_used_bytes());
+    assert_eq!(test.restart_store().engine.read_metadata().unwrap().unwrap().len(), 100);
+}
+
+#[test]
+fn test_store_starts_on_a_full_volume_after_its_manifest_could_not_grow() {
+    for free_mib in 1..20 {
+        let test = SpaceTest::open(MemoryDirectory::new(1), StoreConfig::default());
+        test.set_free_bytes(free_mib << 20);
+        let used_bytes = test.directory.sum_used_bytes();
+        let result = test.engine.write_checkpoint(&WriteBuffer::default(), &vec![1; 4 << 20]);
+        assert!(result.is_ok() || test.directory.sum_used_bytes() == used_bytes, "free_mib={free_mib}");
+        test.set_free_bytes(0);
+        assert_eq!(test.restart_store().engine.read_metadata().unwrap().is_some(), result.is_ok());
+    }
+}

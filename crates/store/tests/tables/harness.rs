@@ -54,6 +54,9 @@ impl Directory for CountingDirectory {
     fn overwrite_file(&self, name: FileName, data: &[u8]) -> io::Result<()> {
         self.memory.overwrite_file(name, data)
     }
+    fn shrink_file(&self, name: FileName, size_bytes: u64) -> io::Result<()> {
+        self.memory.shrink_file(name, size_bytes)
+    }
     fn remove_file(&self, name: FileName) -> io::Result<()> {
         self.memory.remove_file(name)
     }

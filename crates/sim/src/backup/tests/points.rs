@@ -3,9 +3,11 @@
 use super::*;
 use crate::simulation::Simulation;
 use coppicedb_backup::GapCause;
-use coppicedb_model::Direction;
+use coppicedb_model::{Direction, IndexProjection, IndexSchema, KeyAttribute, KeyType};
 use coppicedb_node::REQUEST_TIMEOUT;
-use coppicedb_protocol::{BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, JOB_TABLE_NAME, ScanRequest};
+use coppicedb_protocol::{
+    BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, IndexRecord, JOB_TABLE_NAME, ScanRequest,
+};
 use futures::{FutureExt, future::RemoteHandle};
 
 /// The coordinator asks each group for the bounds of restore points this often.
@@ -578,6 +580,72 @@ fn test_restore_that_meets_full_disks_fails_soon_and_deletes_its_tables() {
         let map = check.simulation.get_map().context("a node is down")?;
         ensure!(map.tables.values().all(|table| !table.name.contains("-copy")), "tables={:?}", map.tables);
         Ok(())
+    });
+}
+
+impl BackupCheck {
+    /// Checks that the restore with the suffix `-copy` fails for a full disk, and that its tables are deleted.
+    async fn check_restore_ends_on_full_disks(&self) -> Result<()> {
+        let error = self.wait_for_job().await.err().context("the restore has succeeded")?;
+        ensure!(error.to_string().contains("a disk is still full"), "error={error}");
+        self.sleep_seconds(10).await;
+        let map = self.simulation.get_map().context("a node is down")?;
+        ensure!(map.tables.values().all(|table| !table.name.contains("-copy")), "tables={:?}", map.tables);
+        Ok(())
+    }
+}
+
+#[test]
+fn test_restore_ends_although_full_disks_also_cause_a_backlog() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        let _disk_filler = check.fill_disks_after_writes().await?;
+        check.sleep_seconds(5).await;
+        check.start_restore(time, "-copy").await?;
+        check.sleep_seconds(5).await;
+        check.simulation.get_world().machines.iter().for_each(|machine| machine.disk.get_disk(0).set_backlogged(true));
+        check.check_restore_ends_on_full_disks().await
+    });
+}
+
+#[test]
+fn test_restore_does_not_load_into_the_reserve_of_one_full_follower() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        check.write_ballast(check.simulation.create_table("ballast").await?).await?;
+        let simulation = check.simulation.clone();
+        let _disk_filler = check.simulation.spawn_task(async move {
+            loop {
+                let free_bytes = simulation.profile.storage.reserved_disk_bytes / 2;
+                simulation.get_world().machines[MACHINE_COUNT - 1].disk.set_free_bytes(free_bytes);
+                simulation.sleep_for(Duration::from_millis(10)).await;
+            }
+        });
+        check.sleep_seconds(10).await;
+        check.start_restore(time, "-copy").await?;
+        check.check_restore_ends_on_full_disks().await
+    });
+}
+
+#[test]
+fn test_restore_whose_index_entries_meet_full_disks_fails_and_deletes_its_tables() {
+    run_test(async |check| {
+        let hash_attributes = vec![KeyAttribute { name: "revision".into(), key_type: KeyType::Number }];
+        let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+        check.change_table(TableChange::CreateIndex(IndexRecord::new("by_revision".into(), schema, false))).await?;
+        check.put_item(1).await?;
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        check.write_ballast(check.simulation.create_table("ballast").await?).await?;
+        // No node runs the feeds, so the entry of the loaded item stays in its queue.
+        check.start_restore(time, "-copy").await?;
+        check.sleep_seconds(30).await;
+        let _disk_filler = check.fill_disks();
+        check.sleep_seconds(5).await;
+        (0..MACHINE_COUNT).for_each(|index| check.simulation.get_world().stop_process(index, Termination::PowerLoss));
+        (0..MACHINE_COUNT).for_each(|index| check.simulation.get_world().start_process(index));
+        check.check_restore_ends_on_full_disks().await
     });
 }
 
