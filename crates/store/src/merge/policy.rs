@@ -33,6 +33,10 @@ const MAX_FREE_SPACE_SHARE: f64 = 1.0 / 8.0;
 const MIN_BASE_COUNT: u64 = 64;
 /// Writing a base is preferred to writing a delta if it is at most this many times as large.
 const MAX_BASE_MULTIPLE: u64 = 3;
+/// Uncompressed bases are compressed while the free space is below this multiple of the disk reserve.
+const COMPRESSION_RESERVE_MULTIPLE: u64 = 2;
+/// The urgency of such a merge, which is below that of each merge that keeps up with the writes.
+const COMPRESSION_URGENCY: f64 = 0.5;
 
 /// What the choice of a merge depends on, beside the tables.
 #[derive(Clone, Copy, Debug)]
@@ -267,10 +271,15 @@ impl Policy<'_> {
         let deleted_share = estimate.compute_deleted_share();
         let is_wasteful =
             deleted_share >= MAX_DELETED_SHARE || (estimate.has_deletions && self.is_scanned_in_vain(slice));
+        // Writes in ascending order, as those of a repair or a load, never make an earlier base due.
+        let needs_compression = self.base_options.is_compressed
+            && !slice.tables[0].is_compressed()
+            && self.conditions.usage.free_bytes < COMPRESSION_RESERVE_MULTIPLE * self.config.reserved_disk_bytes;
         [
             (is_oversized || is_base_cheap).then(|| (urgency, merge_base(IoPurpose::SliceMerge))),
             table_indexes.map(|table_indexes| (urgency, MergeKind::Deltas { slice_index, table_indexes })),
             is_wasteful.then(|| (0.9 * deleted_share, merge_base(IoPurpose::Reclaim))),
+            needs_compression.then(|| (COMPRESSION_URGENCY, merge_base(IoPurpose::Reclaim))),
         ]
         .into_iter()
         .flatten()

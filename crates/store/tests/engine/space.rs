@@ -143,6 +143,27 @@ fn test_deletions_free_a_volume_that_has_no_space_for_a_whole_base() {
 }
 
 #[test]
+fn test_uncompressed_bases_are_compressed_once_the_free_space_nears_the_reserve() {
+    const RESERVED_BYTES: u64 = 512 << 10;
+    let test = SpaceTest::create_loaded(64 << 10);
+    let compression = Compression::WhenHalfFull;
+    let config = StoreConfig { compression, reserved_disk_bytes: RESERVED_BYTES, ..test.config.clone() };
+    let test = test.restart_with(config);
+    test.set_free_bytes(3 * RESERVED_BYTES);
+    assert!(test.stores.begin_merge(true).is_none());
+    let used_bytes = test.directory.sum_used_bytes();
+    test.set_free_bytes(RESERVED_BYTES / 2);
+    let mut merge = test.stores.begin_merge(true).unwrap();
+    merge.run_step();
+    assert!(test.engine.get_status().unwrap().is_compacting);
+    drop(merge);
+    assert!(!test.engine.get_status().unwrap().is_compacting);
+    let test = test.restart_store();
+    assert_eq!((test.run_merges().0, test.count_items()), (0, ITEM_COUNT));
+    assert!(test.directory.sum_used_bytes() <= used_bytes - RESERVED_BYTES);
+}
+
+#[test]
 fn test_manifest_files_shrink_after_a_checkpoint_with_a_large_state() {
     let test = SpaceTest::open(MemoryDirectory::new(1), StoreConfig::default());
     for size_bytes in [4 << 20, 4 << 20, 100] {
