@@ -20,6 +20,8 @@ const MAX_RESERVE_BYTES: u64 = 16 << 20;
 const VOLUME_DIVISOR: u64 = 64;
 /// A start frees its half of the file in this many parts.
 const START_PART_COUNT: u64 = 4;
+/// The file is allocated in parts of this size, because Btrfs frees an extent only when no byte of it is in use.
+const EXTENT_BYTES: u64 = 128 << 10;
 
 /// Returns the full size of the file on a volume of `total_bytes`.
 pub(crate) fn compute_start_reserve_bytes(total_bytes: u64) -> u64 {
@@ -108,7 +110,9 @@ pub(crate) fn restore_reserve(data_directory: &Path, budget: &DiskBudget) -> io:
     }
     let has_space = usage.free_bytes > 2 * full_size_bytes;
     if has_space {
-        fallocate(&file, FallocateFlags::empty(), 0, full_size_bytes)?;
+        for offset in (0..full_size_bytes).step_by(EXTENT_BYTES as usize) {
+            fallocate(&file, FallocateFlags::empty(), offset, EXTENT_BYTES.min(full_size_bytes - offset))?;
+        }
         file.sync_all()?;
     }
     Ok(has_space)

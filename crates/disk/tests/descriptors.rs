@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use bytes::Bytes;
 use coppicedb_disk::{TableIo, open_disk};
-use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig};
+use coppicedb_storage::{Opened, SpaceId, Storage, StorageConfig, StorageError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Keeps the tests from running at once.
@@ -94,4 +94,29 @@ fn test_store_keeps_the_descriptors_for_a_merge_of_its_files() {
     });
     setrlimit(Resource::Nofile, limit).unwrap();
     assert_eq!(is_full, [true, false]);
+}
+
+#[test]
+fn test_export_and_inspection_without_a_free_descriptor_stop_no_node() {
+    let _guard = LIMIT_LOCK.lock().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let mut opened = open_storage(&directory);
+    opened.storage.put(SpaceId(1), b"key", b"value");
+    opened.storage.begin_checkpoint(Bytes::new());
+    opened.run_jobs();
+    let export = opened.storage.export_spaces(SpaceId(0)..SpaceId(256)).unwrap();
+    let size_bytes = export.get_size_bytes();
+    let stream = export.read_bytes(0..size_bytes).unwrap();
+    // The table's one block precedes its key list, which ends the stream.
+    let block_offset = stream.windows(5).position(|bytes| bytes == b"value").unwrap() as u64;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: Some(0), ..limit }).unwrap();
+    let result = export.read_bytes(0..size_bytes);
+    export.report_damage(block_offset);
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    setrlimit(Resource::Nofile, limit).unwrap();
+    assert!(matches!(result, Err(StorageError::NoSpace(_))), "result={result:?}");
+    assert_eq!(export.read_bytes(0..size_bytes), Ok(stream));
+    opened.storage.handle_tick();
+    assert_eq!(opened.storage.get_failure(), None);
 }

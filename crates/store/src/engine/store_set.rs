@@ -60,7 +60,9 @@ pub struct StoreSet {
 pub(crate) fn open_file(directory: &dyn Directory, name: FileName) -> Result<Option<Arc<dyn File>>, StoreError> {
     match directory.open_file(name) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).map_err(|error| StoreError::Io(format!("cannot open file={name}: {error}"))),
+        result => {
+            result.map(Some).map_err(|error| StoreError::from_io(format_args!("cannot open file={name}"), &error))
+        }
     }
 }
 

@@ -409,7 +409,7 @@ fn read_extent(
 ) -> Result<ExtentBuffer, StoreError> {
     let mut buffer = ExtentBuffer::default();
     read_extents(directory, [ExtentRead { file, offsets, buffer: &mut buffer }], purpose)
-        .map_err(|error| StoreError::Io(format!("cannot read table_number={}: {error}", id.number)))?;
+        .map_err(|error| StoreError::from_io(format_args!("cannot read table_number={}", id.number), &error))?;
     Ok(buffer)
 }
 
