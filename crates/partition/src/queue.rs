@@ -37,10 +37,9 @@ impl WaitPolicy {
             GroupRequest::Prepare(prepare) => (prepare.priority, false),
             GroupRequest::Read { mode: ReadMode::Locking(_), priority, .. } => (*priority, false),
             GroupRequest::Read { keys, priority, .. } if keys.len() > 1 => (*priority, true),
-            GroupRequest::Feed(request)
-                if let FeedRequest::AwaitIntents { attempt_and_priority: Some((_, priority)), .. } = **request =>
-            {
-                (priority, false)
+            // An earlier waiter can be blocked by a check of the attempt that has sent this request.
+            GroupRequest::Feed(request) if let FeedRequest::AwaitIntents { attempt_and_priority, .. } = **request => {
+                (attempt_and_priority.map_or(FIRST_RANK, |(_, priority)| priority), true)
             }
             GroupRequest::Scan(_) => (FIRST_RANK, true),
             _ => (FIRST_RANK, false),

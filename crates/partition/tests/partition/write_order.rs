@@ -203,3 +203,24 @@ fn test_leader_calls_no_other_owner_under_format_version_9() {
     cluster.write_item(create_put(root_key, 3));
     assert_eq!(cluster.owner_calls.len(), 0);
 }
+
+#[test]
+fn test_prepare_does_not_wait_behind_a_read_that_its_own_check_blocks() {
+    let (cluster, root_key, other_key) = &mut create_split_hash_key();
+    let (holder, attempt) = (cluster.issue_attempt_id(), cluster.issue_attempt_id());
+    for (attempt, write) in [(holder, create_add(other_key, 1)), (attempt, create_check(other_key))] {
+        let request_id = cluster.submit_prepare(attempt, write);
+        if !cluster.owner_calls.is_empty() {
+            let call = submit_owner_call(cluster);
+            return_owner_result(cluster, call);
+        }
+        assert!(matches!(cluster.take_vote(request_id), Some(Vote::Yes(_))));
+    }
+    let request_id = cluster.submit_prepare(attempt, create_put(root_key, 3));
+    let call = submit_owner_call(cluster);
+    let read_id = cluster.submit_read(other_key);
+    cluster.commit_key(holder, other_key);
+    assert_eq!(cluster.take_reply(read_id), None);
+    return_owner_result(cluster, call);
+    assert!(matches!(cluster.take_vote(request_id), Some(Vote::Yes(_))));
+}
