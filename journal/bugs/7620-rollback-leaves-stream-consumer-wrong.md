@@ -23,6 +23,9 @@ The error is `ValidationException`, because the Kinesis adapter skips ahead afte
 The report proposed to require that the map descends from the iterator's. That needs the controller whenever a gateway's map lags, and every epoch of 35 days in the map, and it misses snapshots of running nodes.
 The last record needs none of those, and an unknown epoch costs a lookup and no refusal.
 
+The independent test of clients broke the first version with a `LATEST` iterator that had returned no record, and whose epoch began above the restored map's version. Neither check applied, and the iterator even took the new epoch.
+A `LATEST` iterator now starts with the shard's last record, which takes two more reads, and no iterator takes the epoch of a map that is below its own.
+
 ## Test, cost and what remains
 
 `test_consumer_continues_after_a_restart_and_fails_after_a_rollback`.

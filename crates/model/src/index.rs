@@ -61,7 +61,12 @@ fn encode_attributes(attributes: &[KeyAttribute], item: &Item, mut limit_bytes: 
 }
 
 /// Checks those of `attributes` that `item` has. Together they can have `limit_bytes`.
-fn validate_attributes(index_name: &str, attributes: &[KeyAttribute], item: &Item, limit_bytes: usize) -> Result<()> {
+fn validate_attributes<'a>(
+    index_name: &str,
+    attributes: impl IntoIterator<Item = &'a KeyAttribute>,
+    item: &Item,
+    limit_bytes: usize,
+) -> Result<()> {
     let mut size_bytes = 0;
     for KeyAttribute { name, key_type } in attributes {
         let Some(value) = item.get_attribute(name) else { continue };
@@ -120,6 +125,22 @@ impl IndexSchema {
     pub fn validate_item(&self, index_name: &str, item: &Item) -> Result<()> {
         validate_attributes(index_name, &self.hash_attributes, item, MAX_HASH_KEY_BYTES)?;
         validate_attributes(index_name, &self.sort_attributes, item, MAX_SORT_KEY_BYTES)
+    }
+
+    /// Like [`Self::validate_item`], but accepts the faults that `item` only keeps from `old_item`.
+    pub fn validate_update(&self, index_name: &str, old_item: &Item, item: &Item) -> Result<()> {
+        let is_changed = |key: &KeyAttribute| old_item.get_attribute(&key.name) != item.get_attribute(&key.name);
+        for (attributes, limit_bytes) in
+            [(&self.hash_attributes, MAX_HASH_KEY_BYTES), (&self.sort_attributes, MAX_SORT_KEY_BYTES)]
+        {
+            if attributes.iter().any(is_changed) {
+                let is_checked = |key: &&KeyAttribute| {
+                    is_changed(key) || validate_attributes(index_name, [*key], item, limit_bytes).is_ok()
+                };
+                validate_attributes(index_name, attributes.iter().filter(is_checked), item, limit_bytes)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether both items have the same values for the key attributes of the index.
@@ -276,6 +297,19 @@ mod tests {
     fn build_item([realm, kind, name]: [&str; 3], price: &str) -> Item {
         let keys = format!(r#""realm":{{"S":"{realm}"}},"kind":{{"S":"{kind}"}},"name":{{"S":"{name}"}}"#);
         Item::from_json(&format!(r#"{{{keys},{price},"id":{{"S":"1"}},"a":{{"N":"1"}},"b":{{"N":"2"}}}}"#)).unwrap()
+    }
+
+    #[test]
+    fn test_update_is_refused_only_for_the_key_attributes_that_it_changes() {
+        let validate = |old_name: &str, name: &str, price: &str| {
+            let old_item = build_item(["eu", "", old_name], r#""price":{"N":"1"}"#);
+            build_schema(IndexProjection::All).validate_update("index", &old_item, &build_item(["eu", "", name], price))
+        };
+        assert!(validate("", "", r#""price":{"N":"2"}"#).is_ok());
+        assert!(validate("", "", r#""note":{"N":"2"}"#).is_ok());
+        assert!(validate("", "", r#""price":{"S":"2"}"#).is_err());
+        assert!(validate("sword", "", r#""price":{"N":"1"}"#).is_err());
+        assert!(validate("sword", &"x".repeat(MAX_SORT_KEY_BYTES), r#""price":{"N":"1"}"#).is_err());
     }
 
     fn build_entry_key(strings: [&str; 3], price: &str) -> Option<Key> {

@@ -95,7 +95,7 @@ pub(super) fn parse_sequence_number(text: &str) -> ApiResult<StreamPosition> {
 pub(super) struct IteratorHistory {
     /// The controller's epoch in which the iterator was last found valid, at its first version.
     pub epoch: MapPosition,
-    /// The last record that the iterator has returned or started after.
+    /// The last record that the iterator has returned or started after. Position 0 stands for a shard without one.
     pub last_record: Option<StreamPosition>,
 }
 

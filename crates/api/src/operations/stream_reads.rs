@@ -13,16 +13,20 @@ use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use bytes::Bytes;
 use coppicedb_feed::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
-use coppicedb_model::{Direction, Item, KeyRange};
-use coppicedb_protocol::{ChangeOrigin, Page, REQUEST_TIMEOUT, StreamPosition, StreamRecord, StreamViewType};
+use coppicedb_model::{Direction, Item, KeyRange, TableId};
+use coppicedb_protocol::{
+    ChangeOrigin, FeedRecord, Page, REQUEST_TIMEOUT, StreamPosition, StreamRecord, StreamViewType,
+};
+use futures_util::future::{Either, select};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::ops::Range;
 use std::time::{Duration, SystemTime};
+use std::{ops::Range, pin::pin};
 
 const MAX_RECORD_COUNT: i64 = 1_000;
 /// A `Timestamp` can be this far ahead of the server's clock.
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(5);
+const END_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The format version from which an iterator has its [`IteratorHistory`].
 const ITERATOR_HISTORY_FORMAT_VERSION: u32 = 10;
 /// About the members of a record without its keys and images.
@@ -224,6 +228,17 @@ impl<B: Backend> Call<'_, B> {
         )))
     }
 
+    /// Returns the record of `feed_id` once this node's map has its end sequence.
+    async fn wait_for_end(&self, feed_id: TableId) -> FeedRecord {
+        loop {
+            tokio::time::sleep(END_POLL_INTERVAL).await;
+            let map = self.server.backend.get_cluster_map();
+            if let Some(feed) = map.feeds.get_feed(feed_id).filter(|feed| feed.get_end_sequence().is_some()) {
+                return FeedRecord::clone(feed);
+            }
+        }
+    }
+
     pub async fn get_shard_iterator(&self) -> ApiResult<Value> {
         let input: GetShardIteratorInput = decode_input(self.request.body)?;
         let stream = StreamName::parse_arn("StreamArn", &input.stream_arn)?;
@@ -254,7 +269,20 @@ impl<B: Backend> Call<'_, B> {
                 unix_ms => ShardStart::Time(unix_ms),
             },
         };
-        let cursor = reader.open_cursor(start).await?;
+        let cursor = match start {
+            ShardStart::Latest if generation.0.get_end_sequence().is_none() => {
+                // An ended shard makes no later write visible, so `open_cursor` would wait until its deadline.
+                match select(pin!(reader.open_cursor(start)), pin!(self.wait_for_end(generation.0.id))).await {
+                    Either::Left((cursor, _)) => {
+                        let cursor = cursor?;
+                        history.last_record = Some(reader.find_last_record(cursor.position, self).await?);
+                        cursor
+                    }
+                    Either::Right((feed, _)) => ShardReader { feed: &feed, ..reader }.open_cursor(start).await?,
+                }
+            }
+            _ => reader.open_cursor(start).await?,
+        };
         Ok(json!({ "ShardIterator": self.format_iterator(ShardIterator { stream, shard_id, cursor, history }) }))
     }
 
@@ -293,7 +321,9 @@ impl<B: Backend> Call<'_, B> {
                 return Err(create_history_error());
             }
             // Until `delivered` has passed the cursor, another history can add records below it.
-            if next_cursor.is_some_and(|cursor| cursor.position > iterator.cursor.position) {
+            // A map below the iterator's epoch either lags or has been rolled back, which only a later map can tell.
+            let has_advanced = next_cursor.is_some_and(|cursor| cursor.position > iterator.cursor.position);
+            if has_advanced && history.epoch.version <= map.version {
                 history.epoch = get_latest_epoch(&map);
             }
         }

@@ -1,9 +1,10 @@
-//! The calls with which other tests use a stream, and its consumers after a rollback.
+//! The calls with which other tests use a stream, and its consumers after a rollback or at the end of a shard.
 
 use crate::client::{Client, send_get};
 use crate::harness::{PEER_PORT_OFFSET, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, process::Command};
 
 impl Client {
@@ -92,6 +93,11 @@ impl ItemConsumer {
     }
 }
 
+fn open_latest(client: &mut Client, arn: &Value, shard: &Value) -> Result<Value, String> {
+    let input = json!({ "StreamArn": arn, "ShardId": shard["ShardId"], "ShardIteratorType": "LATEST" });
+    client.call_operation("GetShardIterator", &input).map(|mut response| response["ShardIterator"].take())
+}
+
 #[test]
 fn test_consumer_continues_after_a_restart_and_fails_after_a_rollback() {
     let sandbox = Sandbox::new();
@@ -138,6 +144,13 @@ fn test_consumer_continues_after_a_restart_and_fails_after_a_rollback() {
     node = start_node();
     consumer.follow_change(client, 3).unwrap();
     open_shard(client, consumer.checkpoint.0, &consumer_in_same_epoch.checkpoint.1).unwrap();
+    // The epoch of these iterators starts at a version that the restored map does not reach.
+    (0..10).for_each(|number| client.create_table(&format!("later-{number}")));
+    node.signal_and_wait(Signal::KILL);
+    node = start_node();
+    consumer.follow_change(client, 3_000).unwrap();
+    let iterators = shards.iter().map(|shard| open_latest(client, &arn, shard).unwrap()).collect();
+    let consumer_without_record = ItemConsumer { iterators, ..consumer.clone() };
 
     node.signal_and_wait(Signal::KILL);
     fs::remove_dir_all(sandbox.get_path("node-0")).unwrap();
@@ -145,10 +158,39 @@ fn test_consumer_continues_after_a_restart_and_fails_after_a_rollback() {
     sandbox.remove_restart_markers();
     let _node = start_node();
     assert_eq!({ consumer_at_snapshot }.follow_change(client, 4), Ok(()));
-    for mut consumer in [consumer_in_same_epoch, consumer] {
+    for mut consumer in [consumer_in_same_epoch, consumer, consumer_without_record] {
         let error = open_shard(client, consumer.checkpoint.0, &consumer.checkpoint.1).unwrap_err();
         assert!(error.contains("ValidationException"), "error={error}");
         let error = consumer.follow_change(client, 5).unwrap_err();
         assert!(error.contains("ValidationException"), "error={error}");
     }
+}
+
+#[test]
+fn test_latest_iterator_is_issued_while_its_shard_ends() {
+    let sandbox = Sandbox::new();
+    let _node = sandbox.spawn_node(0, &format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET));
+    wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+    sandbox.expect_success(&format!("init --endpoint {}", sandbox.get_url(0)));
+    let client = &mut Client::new(vec![sandbox.get_url(0)]);
+    client.create_table("items");
+    let arn = client.enable_stream("items");
+    let description = client.call_operation("DescribeStream", &json!({ "StreamArn": arn })).unwrap();
+    let is_disabled = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for shard in description["StreamDescription"]["Shards"].as_array().unwrap() {
+            scope.spawn(|| {
+                let mut consumer_client = Client::new(vec![sandbox.get_url(0)]);
+                while !is_disabled.load(Ordering::Relaxed) {
+                    open_latest(&mut consumer_client, &arn, shard).unwrap();
+                }
+                let errors = consumer_client.retried_errors;
+                assert!(!errors.iter().any(|error| error.to_string().contains("cannot be read")), "errors={errors:?}");
+            });
+        }
+        let input = json!({ "TableName": "items", "StreamSpecification": { "StreamEnabled": false } });
+        let result = client.call_operation("UpdateTable", &input);
+        is_disabled.store(true, Ordering::Relaxed);
+        result.unwrap();
+    });
 }

@@ -189,11 +189,14 @@ impl FeedCatalog {
     /// Checks the index keys of `item`, the new value of `key`. An update of `updated_item` can keep an invalid key, which
     /// it had before the index existed.
     pub fn validate_item(&self, key: &[u8], item: &Item, updated_item: Option<&Item>) -> Result<(), ValidationError> {
-        self.iterate_table_feeds(TableId::from_key(key)).try_for_each(|feed| match &feed.definition.schema {
-            FeedSchema::Index(index) if !updated_item.is_some_and(|old_item| index.has_same_key(old_item, item)) => {
-                index.validate_item(&feed.definition.name, item)
+        self.iterate_table_feeds(TableId::from_key(key)).try_for_each(|feed| {
+            match (&feed.definition.schema, updated_item) {
+                (FeedSchema::Index(index), Some(old_item)) => {
+                    index.validate_update(&feed.definition.name, old_item, item)
+                }
+                (FeedSchema::Index(index), None) => index.validate_item(&feed.definition.name, item),
+                _ => Ok(()),
             }
-            _ => Ok(()),
         })
     }
 
