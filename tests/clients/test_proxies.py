@@ -127,6 +127,39 @@ def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tls_cl
         server.shutdown()
 
 
+def test_haproxy_finds_the_busy_node_after_the_others_have_stopped(tls_cluster, tmp_path):
+    busy_servers, is_finished = [], threading.Event()
+
+    class BusyNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            if not busy_servers:
+                busy_servers.append(self.server)
+                is_finished.wait()
+            self.do_GET()
+
+    servers = [create_mock_node(tls_cluster, BusyNode) for _ in range(3)]
+    for server in servers:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+    addresses = [f"127.0.0.1:{server.server_port}" for server in servers]
+    with start_proxy("haproxy", tls_cluster, tmp_path, addresses) as client, ThreadPoolExecutor() as executor:
+        try:
+            executor.submit(client.list_tables)
+            wait_until(lambda: bool(busy_servers), "the first request", 30)
+            for server in set(servers) - set(busy_servers):
+                server.shutdown()
+                server.server_close()
+            assert [client.list_tables()["ResponseMetadata"]["HTTPStatusCode"] for _ in range(5)] == [200] * 5
+        finally:
+            is_finished.set()
+    busy_servers[0].shutdown()
+    busy_servers[0].server_close()
+
+
 def test_nginx_avoids_a_node_that_fails_its_calls(tls_cluster, tmp_path):
     class FailingNode(BaseHTTPRequestHandler):
         def do_POST(self):
