@@ -102,3 +102,43 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="CoppiceDataDamaged", alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'coppice_ready{job="coppice", instance="bad"}', values: 0x30 }
+      - { series: 'coppice_ready{job="coppice", instance="good"}', values: 0x1 1x29 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CoppiceNodeNotReady", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'coppice_fully_replicated{job="coppice", instance="bad"}', values: 0x30 }
+      - { series: 'coppice_fully_replicated{job="coppice", instance="good"}', values: 1x10 0x20 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CoppiceNotFullyReplicated", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'coppice_index_lag_milliseconds{job="coppice", instance="bad"}', values: 60000x30 }
+      - { series: 'coppice_index_lag_milliseconds{job="coppice", instance="good"}', values: 900x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CoppiceIndexBehind", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'coppice_stream_lag_milliseconds{job="coppice", instance="bad"}', values: 60000x30 }
+      - { series: 'coppice_stream_lag_milliseconds{job="coppice", instance="good"}', values: 900x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CoppiceStreamBehind", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]
+  - interval: 1m
+    input_series:
+      - { series: 'coppice_stream_archive_failing{job="coppice", instance="bad"}', values: 1x30 }
+      - { series: 'coppice_stream_archive_failing{job="coppice", instance="good"}', values: 0x30 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="CoppiceStreamArchiveFails", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{instance="bad"}', value: 1 }]

@@ -69,3 +69,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk has returned damaged data. The node copies it from its peers; replace the disk."
+      - alert: CoppiceNodeNotReady
+        expr: coppice_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node runs, but is in no cluster or reaches no quorum. Its /health names the cause."
+      - alert: CoppiceNotFullyReplicated
+        expr: coppice_fully_replicated == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "A group lacks a healthy replica, or replicas are still moving. `coppice status` names the groups."
+      - alert: CoppiceIndexBehind
+        expr: coppice_index_lag_milliseconds > 30000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "An index is over 30 s behind its table, whose writes are throttled once its queue is full."
+      - alert: CoppiceStreamBehind
+        expr: coppice_stream_lag_milliseconds > 30000
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A stream is over 30 s behind its table, whose writes are throttled once its queue is full."
+      - alert: CoppiceStreamArchiveFails
+        expr: coppice_stream_archive_failing > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The node cannot use the stream archive, so records stay on the disks. `coppice status` says why."

@@ -89,10 +89,28 @@ test("test_paused_page_and_silent_node_are_marked_stale", async (context) => {
     await waitForText(page, "#error", "did not answer.");
     await waitForText(page, "#health", "Not current");
     assert.equal(await page.locator("#error a").first().getAttribute("href"), `${nodes[1].api_url}/console`);
+    // The silence lasts ten minutes on the page's clock, which must not delay the later refreshes.
+    await page.evaluate(() => {
+      const readClock = performance.now.bind(performance);
+      performance.now = () => readClock() + 600_000;
+    });
   } finally {
     process.kill(nodes[0].pid, "SIGCONT");
   }
   await waitForText(page, "#health", "Healthy");
+  await page.waitForResponse("**/admin/status");
+});
+
+test("test_warning_of_the_status_is_shown_and_is_not_healthy", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/admin/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, warnings: ["WARNING: the stream archive fails"] } });
+  });
+  await page.goto(`${url}/console`);
+  await waitForText(page, "#alerts", "the stream archive fails");
+  await waitForText(page, "#health", "1 warning");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("test_failure_after_a_slow_refresh_is_marked_before_the_next_refresh", async (context) => {
@@ -120,9 +138,14 @@ test("test_lost_quorum_names_the_dead_nodes_and_marks_totals", async (context) =
   const page = await openPage(context);
   await page.goto(`${cluster.url}/console`);
   await waitForText(page, "#health", "Healthy");
+  const definition = buildTableDefinition("indexed");
+  const index = { IndexName: "by-key", KeySchema: definition.KeySchema, Projection: { ProjectionType: "ALL" } };
+  await callOperation(cluster.url, "CreateTable", { ...definition, GlobalSecondaryIndexes: [index] });
+  await waitForText(page, "#indexes", "active");
   const deadNodes = cluster.nodes.slice(2);
   for (const node of deadNodes) process.kill(node.pid, "SIGKILL");
   await waitForText(page, "#alerts", "Requests fail");
+  await waitForText(page, "#indexes", "unknown");
   await waitForText(page, "#totals", "Data (incomplete)");
   await waitForText(page, "#totals", "Migrations (incomplete)");
   await page.waitForResponse(async (response) => {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 /// Of a key id that a client has chosen.
 const MAX_KEY_ID_BYTES: usize = 128;
+const MAX_SUBJECT_BYTES: usize = 2_048;
 const MAX_REASON_BYTES: usize = 512;
 
 /// Writes the lines that start with `audit:`. All threads of a process share one.
@@ -29,6 +30,7 @@ impl AuditLog {
     /// Precedes the execution of `operation` on `subject`, so that no crash or disconnect can omit the line.
     pub fn log_change(&self, key_id: &str, operation: &str, subject: &str, request_id: u64) {
         if let Some(omitted_count) = self.change_limit.admit_line(Instant::now()) {
+            let subject = truncate_text(subject, MAX_SUBJECT_BYTES);
             tracing::info!(key_id, operation, subject, request_id, omitted_count, "audit: change requested");
         }
     }

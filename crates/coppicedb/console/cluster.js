@@ -66,7 +66,10 @@ function describeHealth(status, unavailableCount) {
   if (listBackupProblems(status.backup).length > 0) return ["warning", "Backup failing"];
   if (backup?.destination && !backup.is_running) return ["warning", "Backup stopped"];
   const degradedCount = status.nodes.filter((node) => node.degradation).length;
-  return degradedCount > 0 ? ["warning", `${formatCount(degradedCount, "node")} degraded`] : ["good", "Healthy"];
+  if (degradedCount > 0) return ["warning", `${formatCount(degradedCount, "node")} degraded`];
+  const lists = [status.warnings, status.blocked_moves, status.history_conflicts, status.conflicting_clusters];
+  const warningCount = lists.reduce((count, list = []) => count + list.length, 0);
+  return warningCount > 0 ? ["warning", formatCount(warningCount, "warning")] : ["good", "Healthy"];
 }
 
 /** @param {ClusterStatus} status @param {number} failingGroupCount */
@@ -106,6 +109,9 @@ function renderAlerts(status, failingGroupCount) {
     alerts.push(["The controller is unavailable, so tables cannot be created and replicas are not repaired."]);
   }
   const banners = alerts.map((content) => createElement("p", { class: "alert critical" }, ...content));
+  for (const warning of (status.warnings ?? []).slice(0, MAX_ALERT_COUNT)) {
+    banners.push(createElement("p", { class: "alert warning" }, warning));
+  }
   const downNodes = status.nodes.filter((node) => !node.up && !node.is_gateway_only && node.state !== "removed");
   if (downNodes.length > 0 && failingGroupCount === 0) {
     const text = `No answer from ${formatList(downNodes.map(getAddress))}. `;
@@ -215,14 +221,17 @@ function describeIndexState({ backfill_progress: progress, lag_ms: lagMs }) {
 }
 
 /** @param {ClusterStatus} status */
-function renderIndexes({ indexes = [] }) {
+function renderIndexes({ indexes = [], unavailable_group_count: unavailableCount }) {
   getControl("index-card").hidden = indexes.length === 0;
   const isNormal = (/** @type {typeof indexes[0]} */ index) => Number(describeIndexState(index)[0] === "good");
   const rows = [...indexes].sort((left, right) => isNormal(left) - isNormal(right));
   const table = createTable(["Index", "Lag", "Backlog"], rows, MAX_INDEX_ROW_COUNT, (index) => [
-    [createBadge(...describeIndexState(index)), ` ${index.table} / ${index.name}`],
-    `${formatInteger(index.lag_ms)} ms`,
-    formatSize(index.backlog_bytes),
+    [
+      unavailableCount > 0 ? createBadge("warning", "unknown") : createBadge(...describeIndexState(index)),
+      ` ${index.table} / ${index.name}`,
+    ],
+    unavailableCount > 0 ? "–" : `${formatInteger(index.lag_ms)} ms`,
+    unavailableCount > 0 ? "–" : formatSize(index.backlog_bytes),
   ]);
   renderInto("indexes", table);
 }

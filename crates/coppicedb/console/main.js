@@ -126,7 +126,13 @@ async function refreshViews() {
   clearTimeout(refreshTimer);
   const startTimeMs = performance.now();
   stopProbes();
-  stopProbes = startProbes((message) => markStale(message, status));
+  let wasSilent = false;
+  stopProbes = startProbes((message) => {
+    wasSilent = true;
+    markStale(message, status);
+  });
+  // The time for which the node was silent says nothing about the cost of a refresh.
+  const measureDuration = () => (wasSilent ? 0 : performance.now() - startTimeMs);
   try {
     status = await callAdmin("status");
     showView("dashboard");
@@ -146,12 +152,12 @@ async function refreshViews() {
     }
     if (isPaused) markStale(PAUSE_MESSAGE, status);
     else markCurrent();
-    const intervalMs = Math.max(computeInterval(), performance.now() - startTimeMs);
+    const intervalMs = Math.max(computeInterval(), measureDuration());
     renderInto("refresh-state", `Updated ${formatTime(Date.now())} · every ${formatInteger(intervalMs / 1000)} s`);
   } catch (error) {
     handleError(error);
   }
-  const durationMs = performance.now() - startTimeMs;
+  const durationMs = measureDuration();
   if (durationMs <= computeInterval() || isPaused || !getElement("sign-in").hidden) stopProbes();
   isRefreshing = false;
   if (isRefreshRequested) {

@@ -69,6 +69,7 @@ export interface ClusterStatus extends LeafTotals {
   tables: string[];
   indexes?: IndexStatus[];
   backup?: BackupStatus | null;
+  warnings?: string[];
   conflicting_clusters?: string[];
   history_conflicts?: { message: string }[];
   blocked_moves?: { message: string }[];

@@ -381,11 +381,11 @@ impl Node {
     /// See [`Router::find_slowest_call`].
     pub fn find_slowest_call(
         &self,
-        table_id: Option<coppicedb_model::TableId>,
+        is_used: impl Fn(coppicedb_model::TableId) -> bool,
         start: MonotonicTime,
         end: MonotonicTime,
     ) -> Option<&coppicedb_router::SlowCall> {
-        self.router.find_slowest_call(table_id, start, end)
+        self.router.find_slowest_call(is_used, start, end)
     }
 
     pub(crate) fn run_router(&mut self, action: impl FnOnce(&mut Router, &mut RouterContext<'_>)) {

@@ -1,7 +1,7 @@
 //! The latest slow calls to groups, which explain where a slow request has waited.
 
 use coppicedb_model::TableId;
-use coppicedb_protocol::{GroupId, GroupRequest, MonotonicTime, NodeId};
+use coppicedb_protocol::{FeedRequest, GroupId, GroupRequest, MonotonicTime, NodeId};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -39,11 +39,18 @@ impl SlowCall {
     }
 }
 
-/// Returns `None` unless `request` reads or writes items for a client.
+/// Returns `None` unless `request` reads or writes items for a client, or asks for the progress of a feed.
 pub(crate) fn find_table(request: &GroupRequest) -> Option<TableId> {
     let key = match request {
         GroupRequest::Scan(scan) => Some(&scan.range.start),
         GroupRequest::Prepare(prepare) => prepare.iterate_keys().next(),
+        GroupRequest::Feed(request)
+            if let FeedRequest::GetWatermarks { feed_id }
+            | FeedRequest::AwaitVisibility { feed_id, .. }
+            | FeedRequest::AwaitDelivery { feed_id, .. } = **request =>
+        {
+            return Some(feed_id);
+        }
         request => request.iterate_item_keys().next(),
     };
     key.map(|key| TableId::from_key(key))
@@ -63,13 +70,12 @@ impl SlowCalls {
     /// See [`crate::Router::find_slowest_call`].
     pub fn find_slowest(
         &self,
-        table_id: Option<TableId>,
+        is_used: impl Fn(TableId) -> bool,
         start: MonotonicTime,
         end: MonotonicTime,
     ) -> Option<&SlowCall> {
-        let is_candidate = |call: &&SlowCall| {
-            start <= call.started_at && call.ended_at <= end && table_id.is_none_or(|id| id == call.table_id)
-        };
+        let is_candidate =
+            |call: &&SlowCall| start <= call.started_at && call.ended_at <= end && is_used(call.table_id);
         self.0.iter().filter(is_candidate).max_by_key(|call| call.get_duration())
     }
 }

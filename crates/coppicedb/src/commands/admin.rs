@@ -3,9 +3,9 @@
 use crate::admin_client::{AdminClient, ClientOptions};
 use crate::options::parse_size;
 use crate::report;
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::value_parser;
-use coppicedb_controller::{AdminRequest, Confirmation, RepairTimeouts};
+use coppicedb_controller::{AdminRequest, ClusterStatus, Confirmation, RepairTimeouts};
 use coppicedb_protocol::{GroupId, NodeId, PartitionId};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Write, stdout};
@@ -213,6 +213,13 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         AdminCommand::DeleteStreams { table } => AdminRequest::DeleteStreams { table_name: table },
         AdminCommand::CheckReplicas => {
             let check = print_response(options, &AdminRequest::CheckReplicas, report::format_replica_check)?;
+            if !check.incomplete_groups.is_empty() && check.mismatched_groups.is_empty() {
+                let status: ClusterStatus =
+                    AdminClient::from_options(options)?.fetch_response(&AdminRequest::Status)?;
+                let down_nodes = status.nodes.iter().filter(|node| !node.up && node.replica_count > 0);
+                let down_node_ids = Vec::from_iter(down_nodes.map(|node| node.id.0));
+                bail!("not every replica was compared: down_node_ids={down_node_ids:?}");
+            }
             ensure!(check.is_consistent, "not every group was found consistent");
             return Ok(());
         }

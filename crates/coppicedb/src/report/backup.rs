@@ -11,6 +11,9 @@ pub struct StatusWithBackup {
     pub cluster: ClusterStatus,
     /// `None` if it is unavailable.
     pub backup: Option<BackupStatus>,
+    /// The lines of [`super::format_resource_warnings`], for the console.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
 }
 
 pub fn format_status_with_backup(status: &StatusWithBackup) -> String {

@@ -8,7 +8,7 @@ mod versions;
 
 pub use backup::{StatusWithBackup, format_backup_status, format_status_with_backup};
 use comfy_table::{Table, presets};
-use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, IndexStatus, KeyRate, NodeStatus, ReplicaCheck};
+use coppicedb_controller::{ClusterStatus, GroupHealth, HotKeys, KeyRate, NodeStatus, ReplicaCheck};
 use coppicedb_protocol::{GroupId, NodeId, NodeState};
 pub use group_recovery::format_group_recovery;
 use rustc_hash::FxHashSet;
@@ -21,6 +21,14 @@ pub fn format_size(size_bytes: u64) -> String {
     let unit_index = (size_bytes.max(1).ilog2() / 10).min(4) as usize;
     let value = size_bytes as f64 / (1u64 << (10 * unit_index)) as f64;
     format!("{value:.*} {}", usize::from(unit_index > 0), ["B", "KB", "MB", "GB", "TB"][unit_index])
+}
+
+/// Keeps only the line feeds among the control characters of `text`, which can quote users' data.
+pub fn escape_control_characters(text: &str) -> String {
+    let is_escaped = |character: char| character.is_control() && character != '\n';
+    text.chars()
+        .map(|character| if is_escaped(character) { character.escape_debug().to_string() } else { character.into() })
+        .collect()
 }
 
 pub fn format_count<T: Display + PartialEq + From<u8>>(count: T, singular: &str, plural: &str) -> String {
@@ -108,22 +116,48 @@ fn format_unhealthy_groups(status: &ClusterStatus) -> String {
         .collect()
 }
 
-fn format_indexes(indexes: &[IndexStatus]) -> String {
-    if indexes.is_empty() {
+/// Returns `value`, which the leaders have reported, unless a group is missing from it.
+fn format_reported_value(status: &ClusterStatus, value: String) -> String {
+    if status.unavailable_group_count == 0 { value } else { "unknown".into() }
+}
+
+fn format_indexes(status: &ClusterStatus) -> String {
+    if status.indexes.is_empty() {
         return String::new();
     }
-    let rows = indexes.iter().map(|index| {
+    let rows = status.indexes.iter().map(|index| {
         let format_progress = |fraction: f64| format!("backfilling, {:.0}%", (100.0 * fraction).floor());
         [
             index.table.clone(),
             index.name.clone(),
             index.backfill_progress.map_or("active".into(), format_progress),
-            format!("{} ms", index.lag_ms),
-            format_size(index.backlog_bytes),
+            format_reported_value(status, format!("{} ms", index.lag_ms)),
+            format_reported_value(status, format_size(index.backlog_bytes)),
             index.hidden_table.clone(),
         ]
     });
     format!("\n{}\n", format_table(["TABLE", "INDEX", "STATE", "LAG", "BACKLOG", "STORED AS"], rows))
+}
+
+/// Returns one line for each problem of a clock, a disk or the stream archive. The console shows the same lines.
+pub fn format_resource_warnings(status: &ClusterStatus) -> String {
+    let mut text = streams::format_stream_warnings(status);
+    let unsynchronized_ids: Vec<_> =
+        status.nodes.iter().filter(|node| node.is_clock_unsynchronized).map(|node| node.id).collect();
+    if !unsynchronized_ids.is_empty() {
+        text += &format!(
+            "The wall clock of node {} is not synchronized, so time to live can be paused. Run a time service, or see --trust-clock.\n",
+            join_values(&unsynchronized_ids)
+        );
+    }
+    if status.groups.iter().any(|group| !group.full_members.is_empty()) {
+        text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
+        if !status.streams.is_empty() {
+            text += "A stream outlives its table. To free its space, shorten its retention with `coppice admin set-stream`, or \
+                     disable it and run `coppice admin delete-streams`.\n";
+        }
+    }
+    text
 }
 
 pub fn format_status(status: &ClusterStatus) -> String {
@@ -164,18 +198,10 @@ pub fn format_status(status: &ClusterStatus) -> String {
     text += &format_table(header, rows);
     text += "\n";
     text += &versions::format_versions(&status.nodes);
-    text += &format_indexes(&status.indexes);
+    text += &format_indexes(status);
     text += &streams::format_streams(status);
     text += &format_unhealthy_groups(status);
     text.extend(status.blocked_moves.iter().map(|blocked_move| format!("{}\n", blocked_move.message)));
-    let unsynchronized_ids: Vec<_> =
-        status.nodes.iter().filter(|node| node.is_clock_unsynchronized).map(|node| node.id).collect();
-    if !unsynchronized_ids.is_empty() {
-        text += &format!(
-            "The wall clock of node {} is not synchronized, so time to live can be paused. Run a time service, or see --trust-clock.\n",
-            join_values(&unsynchronized_ids)
-        );
-    }
     let keeping_ids: Vec<_> = status.nodes.iter().filter(|node| node.has_kept_store).map(|node| node.id).collect();
     if !keeping_ids.is_empty() {
         text += &format!(
@@ -206,13 +232,7 @@ pub fn format_status(status: &ClusterStatus) -> String {
             format_count(status.unavailable_group_count, "unavailable group", "unavailable groups")
         );
     }
-    if status.groups.iter().any(|group| !group.full_members.is_empty()) {
-        text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
-        if !status.streams.is_empty() {
-            text += "A stream outlives its table. To free its space, shorten its retention with `coppice admin set-stream`, or \
-                     disable it and run `coppice admin delete-streams`.\n";
-        }
-    }
+    text += &format_resource_warnings(status);
     if status.groups.iter().any(|group| !group.waiting_for.is_empty()) {
         text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`. If a rebooted \
                  node certainly has its current disk, `coppice admin trust-disk ID` ends its wait.\n";
@@ -250,7 +270,16 @@ pub fn format_replica_check(check: &ReplicaCheck) -> String {
         text += "These replicas differ:\n";
         text += &format_table(["GROUP", "NODE", "LOG INDEX", "CHECKSUM"], rows);
     }
-    text + &format_unavailable_groups(&check.incomplete_groups)
+    if !check.incomplete_groups.is_empty() {
+        text += &format!(
+            "Incomplete: a replica of each of these groups gave no checksum: {}\n",
+            join_values(&check.incomplete_groups)
+        );
+    }
+    if check.mismatched_groups.is_empty() {
+        text += &format!("No difference was found among the {} replicas that answered.\n", check.replicas.len());
+    }
+    text
 }
 
 #[cfg(test)]
@@ -260,6 +289,19 @@ mod tests {
     #[test]
     fn test_size_uses_largest_unit() {
         assert_eq!([0, 1023, 1536, 64 << 20].map(format_size), ["0 B", "1023 B", "1.5 KB", "64.0 MB"]);
+    }
+
+    #[test]
+    fn test_error_text_cannot_control_a_terminal() {
+        assert_eq!(escape_control_characters("é \"\x1b[2J\u{9b}\r\"\n"), "é \"\\u{1b}[2J\\u{9b}\\r\"\n");
+    }
+
+    #[test]
+    fn test_replica_check_beside_a_down_node_blames_no_group() {
+        let (mismatched_groups, incomplete_groups) = (vec![], vec![GroupId(1)]);
+        let check = ReplicaCheck { is_consistent: false, mismatched_groups, incomplete_groups, replicas: vec![] };
+        let text = format_replica_check(&check);
+        assert!(text.contains("No difference was found") && !text.contains("did not answer"), "text={text}");
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! The streams in `coppice status`.
 
 use super::backup::format_retention;
-use super::{format_size, format_table};
+use super::{format_reported_value, format_size, format_table};
 use coppicedb_controller::{ClusterStatus, StreamArchiveStatus, StreamStatus};
 
 /// Streams should leave this fraction of the free space to the tables and to repairs.
@@ -23,9 +23,7 @@ fn format_space_warning(streams: &[StreamStatus], replica_count: u64, free_bytes
 
 fn format_archive(archive: &StreamArchiveStatus) -> String {
     let age = format_retention(archive.local_retention_seconds);
-    let format_error = |error| format!("WARNING: the stream archive fails on {error}\n");
-    let summary = format!("The records of streams move to {} after {age}.\n", archive.destination);
-    std::iter::once(summary).chain(archive.errors.iter().map(format_error)).collect()
+    format!("The records of streams move to {} after {age}.\n", archive.destination)
 }
 
 pub(super) fn format_streams(status: &ClusterStatus) -> String {
@@ -38,19 +36,25 @@ pub(super) fn format_streams(status: &ClusterStatus) -> String {
             stream.table.clone(),
             format!("{:?}", stream.state).to_lowercase(),
             stream.shard_count.to_string(),
-            format!("{} ms", stream.lag_ms),
+            format_reported_value(status, format!("{} ms", stream.lag_ms)),
             format_retention(stream.retention_seconds),
-            format_size(stream.size_bytes),
-            format_size(stream.projected_size_bytes),
+            format_reported_value(status, format_size(stream.size_bytes)),
+            format_reported_value(status, format_size(stream.projected_size_bytes)),
         ]
     });
     let table = format_table(["TABLE", "STREAM", "SHARDS", "LAG", "RETENTION", "SIZE", "PROJECTED"], rows);
+    format!("\n{table}\n{archive}")
+}
+
+pub(super) fn format_stream_warnings(status: &ClusterStatus) -> String {
+    let errors = status.stream_archive.iter().flat_map(|archive| &archive.errors);
+    let text: String = errors.map(|error| format!("WARNING: the stream archive fails on {error}\n")).collect();
     let replica_count = status.groups.iter().map(|group| group.members.len() as u64).max().unwrap_or(1);
     // The nodes of one machine can share a volume, whose space must count once.
     let data_nodes = status.nodes.iter().filter(|node| node.up && !node.is_gateway_only);
     let volumes = data_nodes.map(|node| ((&node.machine, node.disk_capacity_bytes), node.disk_free_bytes));
     let free_bytes = volumes.collect::<std::collections::BTreeMap<_, _>>().values().sum();
-    format!("\n{table}\n{archive}{}", format_space_warning(&status.streams, replica_count, free_bytes))
+    text + &format_space_warning(&status.streams, replica_count, free_bytes)
 }
 
 #[cfg(test)]

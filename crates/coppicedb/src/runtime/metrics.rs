@@ -11,6 +11,7 @@ use super::waits::list_wait_metrics;
 use coppicedb_api::{Operation, Permissions, RequestRecord};
 use coppicedb_backup::BackupStatus;
 use coppicedb_budget::{BudgetStatistics, JobKind};
+use coppicedb_controller::Health;
 use coppicedb_node::{Node, NodeMetrics};
 use coppicedb_protocol::{DurationHistogram, Limit};
 use coppicedb_router::REDIRECT_BUCKETS;
@@ -147,9 +148,10 @@ impl MetricsWriter {
     }
 }
 
-/// Returns the text of the combined metrics of `shards`, of a running `backup` and of the API's certificate.
+/// Returns the text of the combined metrics of `shards`, of the node's `health`, of a running `backup` and of the API's certificate.
 pub fn format_metrics(
     shards: Vec<MetricsWriter>,
+    health: Option<Health>,
     backup: Option<BackupStatus>,
     certificate_expires_at: Option<SystemTime>,
 ) -> String {
@@ -158,6 +160,16 @@ pub fn format_metrics(
         total
     });
     let mut total = total.unwrap_or_default();
+    let (is_ready, is_fully_replicated) =
+        health.map_or((false, false), |health| (health.is_ready, health.is_fully_replicated));
+    total.write_values(&[
+        ("ready", is_ready.into(), "1 while /health answers with status 200."),
+        (
+            "fully_replicated",
+            is_fully_replicated.into(),
+            "1 if the controller has recently found every group healthy and at its placement.",
+        ),
+    ]);
     let time = backup.filter(|backup| backup.is_running).and_then(|backup| backup.latest_restorable_time);
     let help = "The running backup's latest point, as Unix time; 0 if there is none, or its state is unavailable.";
     total.write_values(&[("latest_restorable_time_seconds", time.unwrap_or(0), help)]);
@@ -388,7 +400,7 @@ mod tests {
         let mut writer = MetricsWriter::default();
         writer.start_family("example", "histogram", "An example.");
         writer.write_durations(&[("operation", "Scan")], &histogram);
-        let text = format_metrics(vec![writer], None, None);
+        let text = format_metrics(vec![writer], None, None, None);
         for expected_line in [
             r#"coppice_example_bucket{operation="Scan",le="0.0001"} 1"#,
             r#"coppice_example_bucket{operation="Scan",le="5"} 2"#,
@@ -408,12 +420,14 @@ mod tests {
             writer.write_sample("", &[("type", error_name)], 1.0);
             writer
         };
-        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None, None);
+        let text = format_metrics([(2, "a"), (5, "b"), (3, "a")].map(write_shard).into(), None, None, None);
         let expected_samples = [
             "coppice_splits_total 10",
             "coppice_map_version 5",
             r#"coppice_errors_total{type="a"} 2"#,
             r#"coppice_errors_total{type="b"} 1"#,
+            "coppice_ready 0",
+            "coppice_fully_replicated 0",
             "coppice_latest_restorable_time_seconds 0",
         ];
         assert_eq!(text.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>(), expected_samples);

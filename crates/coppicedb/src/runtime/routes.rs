@@ -9,7 +9,7 @@ use super::history::{History, HistoryRequest};
 use super::shared::{CoreInput, SharedState};
 use super::stream_archive::{StreamArchiveRequest, set_stream_archive};
 use super::{console, metrics};
-use crate::report::StatusWithBackup;
+use crate::report::{StatusWithBackup, format_resource_warnings};
 use coppicedb_api::{OtherRequest, OtherResponse, Permissions, Role};
 use coppicedb_backup::{BackupError, Request as BackupRequest, SalvageStep};
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse, AdminResult, Health};
@@ -73,6 +73,10 @@ pub async fn serve_request(shared: &SharedState, backup: &BackupHost<'_>, reques
             headers: &[],
             body: (metrics::format_metrics(
                 shared.call_shards(shared.get_shard_count(), CoreInput::Metrics).await,
+                match fetch_health(shared).await {
+                    Ok(AdminResponse::Health(health)) => Some(health),
+                    _ => None,
+                },
                 backup.fetch_status().await,
                 shared.api_certificate.as_ref().and_then(|certificate| certificate.get_expiry_time()),
             ) + &metrics::format_table_metrics(shared, request.authentication.ok()))
@@ -137,23 +141,32 @@ fn check_tables(permissions: &Permissions, request: &OperatorRequest, operation:
     match request {
         OperatorRequest::Admin(AdminRequest::Health | AdminRequest::Time) => Ok(()),
         OperatorRequest::Admin(request) if let Some(name) = request.get_table_name() => permissions.require_table(name),
+        OperatorRequest::Admin(AdminRequest::DeleteStreams { table_name }) => permissions.require_table(table_name),
         OperatorRequest::IndexCheck(request) => permissions.require_table(&request.table),
         _ => permissions.require_all_tables(operation),
     }
 }
 
-/// Returns the subject of `request` for the audit log, or `None` if it is not logged. A location can hold a secret, and
-/// is left out.
+/// Returns the subject of `request` for the audit log, or `None` if it is not logged. Only the URL of a location is logged,
+/// because its other settings hold secrets.
 fn describe_change(request: &OperatorRequest) -> Option<String> {
     match request {
         OperatorRequest::Admin(request) => Some(format!("{request:?}")),
         OperatorRequest::Backup(BackupRequest::SalvageStep { .. }) => None,
         OperatorRequest::Backup(
-            BackupRequest::Import { table, .. }
-            | BackupRequest::IncrementalImport { table, .. }
-            | BackupRequest::Export { table, .. }
-            | BackupRequest::ExportWithChoice { table, .. },
-        ) => Some(table.clone()),
+            BackupRequest::Import { table, source, .. } | BackupRequest::IncrementalImport { table, source, .. },
+        ) => Some(format!("{table} from {}", source.url)),
+        OperatorRequest::Backup(
+            BackupRequest::Export { table, destination, .. }
+            | BackupRequest::ExportWithChoice { table, destination, .. },
+        ) => Some(format!("{table} to {}", destination.url)),
+        OperatorRequest::Backup(BackupRequest::BackupStart { destination, .. })
+        | OperatorRequest::StreamArchive(StreamArchiveRequest { destination: Some(destination), .. }) => {
+            Some(destination.url.clone())
+        }
+        OperatorRequest::IndexCheck(IndexCheckRequest { table, index, cursor: None }) => {
+            Some(format!("{table}/{index}"))
+        }
         OperatorRequest::Backup(
             BackupRequest::Restore { scope, .. } | BackupRequest::RestoreWithChoice { scope, .. },
         ) => Some(Vec::from_iter(scope.tables.clone()).join(",")),
@@ -166,7 +179,8 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
     match request {
         OperatorRequest::Admin(request) => match call_admin(shared, request).await {
             Ok(AdminResponse::Status(cluster)) => {
-                create_json_response(200, &StatusWithBackup { cluster, backup: backup.fetch_status().await })
+                let warnings = format_resource_warnings(&cluster).lines().map(String::from).collect();
+                create_json_response(200, &StatusWithBackup { cluster, backup: backup.fetch_status().await, warnings })
             }
             result => create_admin_response(result),
         },

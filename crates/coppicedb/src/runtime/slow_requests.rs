@@ -56,11 +56,18 @@ impl SlowRequest {
                 | Operation::BatchGetItem
                 | Operation::BatchWriteItem
         );
-        let call_table_id = table_id.filter(|_| !can_use_several_tables);
-        let call =
-            table_id.and_then(|_| node.find_slowest_call(call_table_id, self.received_at, self.received_at + duration));
-        let call_duration = call.map_or(Duration::ZERO, |call| call.get_duration());
         let map = node.get_map();
+        // The calls for an index or a stream have the id of its hidden table.
+        let is_used = |id| match (map.feeds.get_feed(id), operation) {
+            (Some(feed), Operation::Query | Operation::Scan) => {
+                table_id == Some(feed.definition.table_id) && feed.get_stream().is_none()
+            }
+            (Some(feed), Operation::GetRecords | Operation::GetShardIterator) => feed.get_stream().is_some(),
+            (Some(_), _) => false,
+            (None, _) => table_id.is_some_and(|table_id| can_use_several_tables || table_id == id),
+        };
+        let call = node.find_slowest_call(is_used, self.received_at, self.received_at + duration);
+        let call_duration = call.map_or(Duration::ZERO, |call| call.get_duration());
         tracing::info!(
             request_id = id,
             operation = operation.get_name(),

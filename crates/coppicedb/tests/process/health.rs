@@ -1,7 +1,7 @@
 //! `/health` and `coppice status --wait-healthy`.
 
 use crate::client::{Client, send_get};
-use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, wait_until};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, Sandbox, fetch_metric, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -29,6 +29,13 @@ fn test_member_with_wrong_cluster_key_is_not_ready() {
     let wait_command = format!("status --wait-healthy --endpoint {} --wait-timeout", sandbox.get_url(0));
     sandbox.expect_failure(&format!("{wait_command} 6"), "not healthy");
     assert_eq!(send_get(&sandbox.get_url(2), "/health").unwrap().0, 503);
+    wait_until("the metrics show the missing node", || {
+        let fetch_gauges = |index| {
+            ["coppice_ready", "coppice_fully_replicated"].map(|name| fetch_metric(&sandbox.get_url(index), name))
+        };
+        [0, 2].map(fetch_gauges) == [[1.0, 0.0], [0.0, 0.0]]
+    });
+    sandbox.expect_failure(&format!("admin check-replicas --endpoint {}", sandbox.get_url(0)), "down_node_ids=[");
 
     nodes[2].signal_and_wait(Signal::TERM);
     nodes[2] = spawn_node(2, "cluster.key");

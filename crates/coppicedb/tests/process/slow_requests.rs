@@ -1,6 +1,6 @@
 //! What the log and the metrics say about a slow request.
 
-use crate::client::send_get;
+use crate::client::{Client, build_table_definition, send_get};
 use crate::harness::{Cluster, Sandbox, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
@@ -48,4 +48,30 @@ fn test_slow_write_is_logged_with_its_request_id_and_the_stage_that_waited() {
     let expected_line =
         format!(r#"coppice_table_request_duration_seconds_count{{table_id="{table_id}",kind="write"}} 2"#);
     assert!(metrics.lines().any(|line| line == expected_line) && !metrics.contains("wallets"), "metrics={metrics}");
+}
+
+#[test]
+fn test_slow_query_of_an_index_is_logged_with_the_leader_that_it_waited_for() {
+    let cluster = Cluster::start_in(Sandbox::new(), "--slow-request-threshold 1s");
+    let mut client = Client::new(vec![cluster.nodes[0].api_url.clone()]);
+    let mut definition = build_table_definition("wallets");
+    let index = json!({ "IndexName": "by-id", "KeySchema": definition["KeySchema"], "Projection": { "ProjectionType": "ALL" } });
+    definition["GlobalSecondaryIndexes"] = json!([index]);
+    client.call_operation("CreateTable", &definition).unwrap();
+    let values = json!({ ":id": { "N": "1" } });
+    let input = json!({ "TableName": "wallets", "IndexName": "by-id", "KeyConditionExpression": "id = :id", "ExpressionAttributeValues": values });
+    client.call_operation("Query", &input).unwrap();
+    let has_expected_line = || {
+        let log = fs::read_to_string(cluster.sandbox.get_path("node-0.log")).unwrap();
+        log.lines().any(|line| line.contains(r#"operation="Query""#) && line.contains("leader_ms="))
+    };
+    wait_until("a Query is logged with the time of its leader", || {
+        (1..3).for_each(|index| cluster.signal_node(index, Signal::STOP));
+        thread::scope(|scope| {
+            scope.spawn(|| client.call_operation("Query", &input).unwrap());
+            thread::sleep(Duration::from_secs(2));
+            (1..3).for_each(|index| cluster.signal_node(index, Signal::CONT));
+        });
+        has_expected_line()
+    });
 }

@@ -301,14 +301,14 @@ impl Router {
         self.calls.routes.insert_route(route, map);
     }
 
-    /// Returns the slowest recent call between `start` and `end`, to `table_id` or else to any table.
+    /// Returns the slowest recent call between `start` and `end`, to a table for which `is_used` holds.
     pub fn find_slowest_call(
         &self,
-        table_id: Option<coppicedb_model::TableId>,
+        is_used: impl Fn(coppicedb_model::TableId) -> bool,
         start: MonotonicTime,
         end: MonotonicTime,
     ) -> Option<&crate::SlowCall> {
-        self.calls.slow_calls.find_slowest(table_id, start, end)
+        self.calls.slow_calls.find_slowest(is_used, start, end)
     }
 
     /// Returns the route cache.

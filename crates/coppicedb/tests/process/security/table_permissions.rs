@@ -84,7 +84,11 @@ fn test_key_with_tables_can_use_only_their_streams() {
     );
     let options = format!("--endpoint {} --credentials-file chat", cluster.nodes[0].api_url);
     cluster.sandbox.expect_failure(&format!("admin set-stream game --retention 1s {options}"), "may not use table");
-    cluster.sandbox.expect_failure(&format!("admin delete-streams game {options}"), "concerns the whole cluster");
+    cluster.sandbox.expect_failure(&format!("admin delete-streams game {options}"), "may not use table");
+    let specification = json!({ "TableName": "chat-rooms", "StreamSpecification": { "StreamEnabled": false } });
+    chat_client.call_operation("UpdateTable", &specification).unwrap();
+    chat_client.wait_for_stream("chat-rooms");
+    cluster.sandbox.expect_success(&format!("admin delete-streams chat-rooms {options}"));
 }
 
 #[test]
@@ -138,6 +142,9 @@ fn test_audit_log_names_the_key_of_each_change_despite_a_flood_of_denials() {
     chat_client.call_operation("DeleteTable", &json!({ "TableName": "chat-rooms" })).unwrap();
     let options = format!("--endpoint {} --credentials-file all", cluster.nodes[0].api_url);
     cluster.sandbox.expect_failure(&format!("admin drain-node 7 {options}"), "7");
+    cluster.sandbox.expect_failure(&format!("admin check-index game missing {options}"), "missing");
+    let destination = format!("file://{}", cluster.sandbox.get_path("backup").display());
+    cluster.sandbox.expect_success(&format!("backup start --destination {destination} {options}"));
 
     let log = fs::read_to_string(cluster.sandbox.get_path("node-0.log")).unwrap();
     for expected_text in [
@@ -145,6 +152,8 @@ fn test_audit_log_names_the_key_of_each_change_despite_a_flood_of_denials() {
         format!(r#"audit: request denied key_id="{chat_id}" operation="DeleteTable" reason="the access key may not"#),
         format!(r#"audit: change requested key_id="{chat_id}" operation="DeleteTable" subject="chat-rooms""#),
         format!(r#"audit: change requested key_id="{admin_id}" operation="drain_node" subject="DrainNode"#),
+        r#"operation="check_index" subject="game/missing""#.into(),
+        format!(r#"operation="backup_start" subject="{destination}""#),
         "audit: change failed".into(),
     ] {
         assert!(log.contains(&expected_text), "expected_text={expected_text}");
