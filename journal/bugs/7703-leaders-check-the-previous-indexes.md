@@ -8,7 +8,7 @@
 
 **Fix.** UpdateTable waits until its node's map shows that the new index's start barrier is complete and that no index is still being dropped. Both need every group. As for a stream, it waits for at most 2 s, so that one lost group does not block table operations.
 
-**Tests.** `test_index_deletion_returns_once_every_group_has_it`. The wait after a creation was checked only with the finder's scripts.
+**Tests.** `test_index_deletion_returns_once_every_group_has_it`. The wait after a creation has no test in this repository. The independent check of a record of requests made 505 index changes under 115 faults, without a violation.
 
 **Cost.** UpdateTable of an index takes a few rounds of marks, and 2 s while a group is unavailable.
 

@@ -22,6 +22,8 @@ const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 const MIN_QUERY_WORK: Duration = Duration::from_secs(1);
 /// A request that takes longer than its execution and this time is attributed to an outage.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// This many such requests in one page are attributed to a slow link instead.
+const SLOW_LINK_DELAY_COUNT: u32 = 8;
 /// The search for the first item starts after this many ranges without one.
 const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
@@ -50,7 +52,9 @@ impl Work {
     }
 
     fn estimate_duration(&self) -> Duration {
-        self.measured_duration + self.min_round_trip.unwrap_or_default() * self.delayed_count
+        let has_slow_link = self.delayed_count >= SLOW_LINK_DELAY_COUNT;
+        let round_trip = if has_slow_link { MAX_ROUND_TRIP } else { self.min_round_trip.unwrap_or_default() };
+        self.measured_duration + round_trip * self.delayed_count
     }
 }
 

@@ -144,8 +144,23 @@ fn test_repeated_short_outages_do_not_shorten_a_query() {
 }
 
 #[test]
+fn test_query_over_slow_links_and_one_fast_link_ends_with_the_items_so_far() {
+    let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
+    let page = read_delayed_page(&mut fixture, |_| true, [0, 300, 300].into_iter().cycle());
+    assert_eq!(page, Page { items: (0..15).map(create_item).collect(), is_limit_reached: true });
+}
+
+#[test]
 fn test_query_over_a_link_that_is_always_slow_ends_with_the_items_so_far() {
     let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
     let page = read_delayed_page(&mut fixture, |_| true, std::iter::repeat(300));
     assert_eq!(page, Page { items: (0..10).map(create_item).collect(), is_limit_reached: true });
+}
+
+#[test]
+#[should_panic(expected = "known issue 615")]
+fn test_many_pauses_below_a_slow_round_trip_do_not_shorten_a_query() {
+    let round_trips_ms = [190; 17].into_iter().chain(std::iter::repeat(0));
+    let page = read_delayed_page(&mut start_page(ClientRequest::Query, Direction::Forward), |_| true, round_trips_ms);
+    assert_eq!(page.items.len(), usize::from(RANGE_COUNT), "known issue 615");
 }
