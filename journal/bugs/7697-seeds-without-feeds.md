@@ -6,6 +6,6 @@
 
 **Fix.** That function now runs and verifies them whenever the profile has them, and the large profile keeps them. The new seeds of [bug 420](7420-rollback-omits-a-node.md) use it too.
 
-**Limit.** The feeds and the backup start after the rollback or the recovery, so no seed follows one index, stream or backup through it. In the seeds of old copies they do run beside the abandoned nodes.
+**Limit.** Only those new seeds also follow indexes and streams from before the snapshots through the rollback. No seed follows a backup through a rollback, or a feed or a backup through the recovery of a group.
 
-**Test.** `test_omitted_node_seeds_pass` in `crates/sim/tests/seeds.rs` requires that an index, a stream and a restore were verified.
+**Test.** `test_omitted_node_seeds_pass` in `crates/sim/tests/seeds.rs` requires that feeds and a restore were verified.

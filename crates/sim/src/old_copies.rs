@@ -126,6 +126,7 @@ impl Simulation {
             for &index in other_machines.iter().filter(|&&index| !self.profile.is_gateway_only(index)) {
                 world.machines[index].is_abandoned = true;
             }
+            world.is_rolled_back = true;
             world.forget_leaders();
         }
         if is_copy {

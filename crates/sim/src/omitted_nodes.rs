@@ -1,7 +1,7 @@
 //! Runs in which a rollback of all disks leaves out one machine, which starts on its later disk or keeps running.
 //!
 //! Invariant: no node returns an item that was written after the snapshots. Once the operator has emptied that machine,
-//! the usual workloads pass.
+//! the indexes and streams from before the snapshots equal their tables, and the usual workloads pass.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -11,9 +11,10 @@ use coppicedb_controller::AdminRequest;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{ClientRequest, ClientResponse};
 use fastrand::Rng;
-use futures::future::{join_all, select};
+use futures::future::{OptionFuture, join_all, select};
 
 use crate::faults::Fault;
+use crate::feeds::FeedCheck;
 use crate::operator::POLL_INTERVAL;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::PHASE_TIMEOUT;
@@ -23,6 +24,8 @@ use crate::world::{MachineIndex, Termination};
 
 const MIN_MACHINE_COUNT: usize = 4;
 const TABLE_COUNT: usize = 8;
+/// The items with this sort key are written after the snapshots.
+const LATER_SORT_KEY: u64 = 0;
 const ITEM_TIMEOUT: Duration = Duration::from_millis(500);
 /// The stamps of a write have reached the peers of its replicas' peers after this time.
 const STAMP_DELAY: Duration = Duration::from_secs(3);
@@ -33,10 +36,6 @@ pub(crate) fn run_omitted_node_simulation(mut rng: Rng) -> SeedReport {
     profile.gateway_only_count = 0;
     profile.faults.retain(|&fault| fault != Fault::AddMachine);
     run_simulation(profile, rng, async |simulation| simulation.run_incomplete_rollback().await)
-}
-
-fn build_address(table_id: TableId) -> ItemAddress {
-    ItemAddress::new(table_id, 0, 0)
 }
 
 impl Simulation {
@@ -53,6 +52,9 @@ impl Simulation {
             for index in 0..TABLE_COUNT {
                 table_ids.push(self.create_table(&format!("later{index}")).await?);
             }
+            let feed_check = self.profile.has_feeds.then(|| FeedCheck::new(self, &table_ids));
+            let feeds = OptionFuture::from(feed_check.as_ref().map(FeedCheck::start_feeds)).await.transpose()?;
+            self.put_items(&table_ids, 1).await;
             self.wait_until_replicated(None).await;
             let omitted_machine = rng.choice(self.list_machines_outside_a_group()).unwrap_or(machines[0]);
             let has_rolled_back_group = self.list_machines_outside_a_group().contains(&omitted_machine);
@@ -60,13 +62,11 @@ impl Simulation {
                 machines.iter().map(|&index| self.get_world().machines[index].disk.copy_machine()).collect();
             self.inject_faults_for(choose_duration(&mut rng, 500.0..10e3)).await?;
             self.wait_until_replicated(None).await;
-            for &table_id in &table_ids {
-                self.put_later_item(table_id).await;
-            }
+            self.put_items(&table_ids, LATER_SORT_KEY).await;
             self.sleep_for(STAMP_DELAY).await;
-            Ok((table_ids, disks, has_rolled_back_group.then_some(omitted_machine)))
+            Ok((table_ids, disks, has_rolled_back_group.then_some(omitted_machine), feed_check.zip(feeds)))
         };
-        let (table_ids, disks, omitted_machine) =
+        let (table_ids, disks, omitted_machine, feeds) =
             self.run_phase("abandoned history", 3 * PHASE_TIMEOUT, abandoned_history).await?;
 
         let omitted_id = omitted_machine.and_then(|index| self.get_world().machines[index].node_id);
@@ -87,6 +87,7 @@ impl Simulation {
                 stopped_machines.push(index);
             }
         }
+        self.get_world().is_rolled_back = true;
         self.get_world().forget_leaders();
         rng.shuffle(&mut stopped_machines);
         let restored_history = async {
@@ -113,6 +114,14 @@ impl Simulation {
                 Ok(())
             };
             self.run_phase("repair", 2 * PHASE_TIMEOUT, repair).await?;
+            if let Some((feed_check, feeds)) = feeds {
+                let verification = async {
+                    self.put_items(&table_ids, 2).await;
+                    feed_check.verify_feeds(feeds).await
+                };
+                self.run_phase("feeds of the snapshot", PHASE_TIMEOUT, verification).await?;
+                self.count_branch("feeds verified across a rollback");
+            }
             self.run_workloads(&workloads, self.inject_faults_for(self.profile.fault_phase_duration)).await
         };
         select(pin!(restored_history), pin!(self.monitor_later_items(&table_ids))).await.factor_first().0
@@ -131,13 +140,17 @@ impl Simulation {
         machines
     }
 
-    async fn put_later_item(&self, table_id: TableId) {
-        loop {
-            let request = ClientRequest::Write(build_address(table_id).build_put(-1, 0, None), self.create_call());
-            if let Some(Ok(_)) = self.send_request(request, self.get_time() + ITEM_TIMEOUT).await {
-                return;
+    /// Puts the item with `sort_key` into each table.
+    async fn put_items(&self, table_ids: &[TableId], sort_key: u64) {
+        for &table_id in table_ids {
+            let write = ItemAddress::new(table_id, 0, sort_key).build_put(-1, 0, None);
+            let send_write = || {
+                let request = ClientRequest::Write(write.clone(), self.create_call());
+                self.send_request(request, self.get_time() + ITEM_TIMEOUT)
+            };
+            while !matches!(send_write().await, Some(Ok(_))) {
+                self.sleep_for(POLL_INTERVAL).await;
             }
-            self.sleep_for(POLL_INTERVAL).await;
         }
     }
 
@@ -147,7 +160,8 @@ impl Simulation {
             self.sleep_randomly(50.0..500.0).await;
             let machine = self.fork_rng().usize(..self.get_world().machines.len());
             let read_item = |&table_id: &TableId| {
-                let request = ClientRequest::Read([build_address(table_id).build_key()].into(), 1);
+                let request =
+                    ClientRequest::Read([ItemAddress::new(table_id, 0, LATER_SORT_KEY).build_key()].into(), 1);
                 self.send_request_to(machine, request, self.get_time() + ITEM_TIMEOUT)
             };
             for result in join_all(table_ids.iter().map(read_item)).await {

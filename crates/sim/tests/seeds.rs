@@ -97,7 +97,9 @@ fn test_old_copy_seeds_pass() {
 #[test]
 fn test_omitted_node_seeds_pass() {
     let counters = run_seeds(FIRST_OMITTED_NODE_SEED..FIRST_OMITTED_NODE_SEED + OMITTED_NODE_SEED_COUNT).counters;
-    for name in ["rollback omitted a machine", "index verified", "stream verified", "restore verified"] {
+    for name in
+        ["rollback omitted a machine", "feeds verified across a rollback", "stream verified", "restore verified"]
+    {
         assert!(counters.contains_key(name), "no seed reached the branch name={name:?}");
     }
 }

@@ -67,6 +67,11 @@ impl Agent {
             .or(is_refused.then_some(REFUSAL_PROBLEM))
     }
 
+    /// Returns whether the node refuses requests because some disks were rolled back and others were not.
+    pub fn has_rollback_conflict(&self) -> bool {
+        self.history_conflicts.is_abandoned || self.history_conflicts.is_rolled_back
+    }
+
     /// Notes that the cluster was rolled back without this node.
     pub fn mark_history_as_abandoned(&mut self) {
         self.history_conflicts.is_abandoned = true;

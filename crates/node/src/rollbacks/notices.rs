@@ -32,6 +32,11 @@ impl ConflictNotice {
 }
 
 impl Node {
+    /// Returns whether the node refuses requests because of an incomplete rollback, for inspection.
+    pub fn has_rollback_conflict(&self) -> bool {
+        self.agent.has_rollback_conflict()
+    }
+
     pub(super) fn handle_conflict_notice(&mut self, node_id: NodeId, notice: ConflictNotice) {
         let is_own_shard = self.map.nodes.get(&node_id).is_some_and(|node| self.agent.is_in_own_process(node));
         if notice == ConflictNotice::SenderAbandoned && is_own_shard {

@@ -152,6 +152,26 @@ fn test_power_loss_under_writes_stops_no_node() {
     }
 }
 
+/// A stamp that left before its sync would make the node wait for the two others.
+#[test]
+fn test_power_loss_with_a_slow_disk_is_no_rollback() {
+    let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+    let indexes = list_voter_indexes(&mut cluster);
+    cluster.slow_disk = Some((indexes[0], 3 * SECOND));
+    for value in 1..20 {
+        tables.iter().for_each(|table| _ = table.submit_put(&mut cluster, indexes[1], 0, value));
+        cluster.advance_time(SECOND / 4);
+    }
+    for &index in &indexes {
+        cluster.crash_node(index);
+        cluster.disks[index].lose_power();
+    }
+    cluster.slow_disk = None;
+    cluster.start_node(indexes[0]);
+    cluster.advance_time(10 * SECOND);
+    assert_eq!(list_conflicts(&mut cluster, indexes[0]), []);
+}
+
 #[test]
 fn test_rollback_of_one_group_stops_no_other_node() {
     let (mut cluster, tables, images) = create_cluster_with_images(9, 1);

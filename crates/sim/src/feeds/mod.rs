@@ -118,6 +118,11 @@ impl FeedCheck {
         Ok(try_join4(slots, paired_items, wallets, OrderedWrites::run_traffic(&self.simulation, &self.host)).await?.0)
     }
 
+    /// Creates feeds that last until [`Self::verify_feeds`], in place of [`Self::run_traffic`].
+    pub async fn start_feeds(&self) -> Result<Vec<CheckedFeed>> {
+        try_join_all((0..SLOT_COUNT).map(|slot_index| self.start_feed(format!("feed{slot_index}")))).await
+    }
+
     async fn set_stream_archive(&self) -> Result<()> {
         let (cluster_id, owner) = loop {
             let map = self.host.get_map();

@@ -66,6 +66,8 @@ pub(crate) struct World {
     pub lost_node_ids: BTreeSet<NodeId>,
     /// The run ends when this count reaches zero.
     pub running_check_count: usize,
+    /// The scenario has rolled back all voters of a group.
+    pub is_rolled_back: bool,
     pub profile: Rc<Profile>,
     events: BTreeMap<(Duration, u64), Event>,
     last_id: u64,
@@ -92,6 +94,7 @@ impl World {
             freezes: Vec::new(),
             lost_node_ids: BTreeSet::new(),
             running_check_count: 0,
+            is_rolled_back: false,
             profile,
             events: BTreeMap::new(),
             last_id: 0,

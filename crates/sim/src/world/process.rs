@@ -357,6 +357,10 @@ impl World {
         {
             self.failure.get_or_insert(format!("at time={:?}: {error}", self.now));
         }
+        if !self.is_rolled_back && thread.shard.get_node().has_rollback_conflict() {
+            let error = format!("machine={} refuses requests, although no group was rolled back", endpoint.machine);
+            self.failure.get_or_insert(format!("at time={:?}: {error}", self.now));
+        }
         self.has_wakeup |= !output.responses.is_empty() || !output.admin_responses.is_empty();
         // A send fails only if its task has stopped waiting.
         for (token, result) in output.responses {
