@@ -34,9 +34,11 @@ The command through A again kept 20 of 520 items. `status` through D then counte
 Now each member of the controller pings every data node that is down, twice a second. Letting all nodes do so would open a connection from each of them to every node that returns.
 A node names no leader to an unknown data node of another history. The tests are `test_replaced_node_learns_of_a_controller_that_has_its_quorum_before_a_recovery` and `test_status_counts_no_leader_that_was_recovered_in_another_history`.
 
+**A third case.** The same test removed A after its replacement, as the manual says, and later sent the commands to the repaired A, which could not know of its removal. That kept 20 of 520 items too, and this entry had listed it as a limit.
+While a group has no leader, the same nodes now ping the addresses of removed nodes (`test_recovery_through_a_removed_node_starts_from_its_replacement`). A healthy cluster still leaves those addresses alone, since other machines can have them.
+
 **Limits.**
 
 - A rollback of all disks can lose the controller's majority before that has elected a leader. If the operator then removes all other restored nodes and leaves a later node running, the last one takes that node's map. Its input is the same as A's.
 - If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
-- A node whose address D's map has as removed gets no ping.
 - If the network separates A from all new nodes, A cannot know of them, and the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.

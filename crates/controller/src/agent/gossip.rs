@@ -10,6 +10,7 @@
 //!
 //! The controller's members also ping the data nodes that are down, and so does any member that does not reach it. A node
 //! that returns can have missed the arrival of every running node, and must learn of them before it takes part in a recovery.
+//! It can have missed its own removal too, so they also ping the removed ones while a group has no leader.
 
 use super::Agent;
 use super::known_nodes::{DiskState, PeerKind};
@@ -23,7 +24,7 @@ use std::{collections::BTreeSet, time::Duration};
 pub(super) const PING_INTERVAL: Duration = Duration::from_millis(500);
 const REDISCOVERY_DELAY: Duration = Duration::from_secs(3);
 const SUCCESSOR_COUNT: usize = 2;
-/// The most nodes that are down, and that a node outside the controller pings in one interval.
+/// The most nodes that are down, and the most removed ones, that a node outside the controller pings in one interval.
 const DOWN_PING_COUNT: usize = 2;
 /// It doubles with each pull that gets no answer, since repeating a large one overloads its source further.
 const PULL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -162,16 +163,20 @@ impl Agent {
         let iterate_members = || self.copy.published.iterate_nodes_from(own.id).filter(is_other_member);
         let mut addresses: BTreeSet<&PeerAddress> =
             iterate_members().take(SUCCESSOR_COUNT).map(|node| &node.peer_address).collect();
-        let is_down =
-            |node: &&NodeRecord| node.state != NodeState::Up && node.shard_index == 0 && !node.is_gateway_only;
-        if map.get_controller_members().contains(&own.id) {
-            addresses.extend(iterate_members().filter(is_down).map(|node| &node.peer_address));
-        } else if own.shard_index == 0 && !self.is_controller_reachable(now) {
-            let down_nodes = Vec::from_iter(iterate_members().filter(is_down));
-            for _ in 0..DOWN_PING_COUNT.min(down_nodes.len()) {
-                addresses.insert(&down_nodes[self.gossip.down_ping_count % down_nodes.len()].peer_address);
-                self.gossip.down_ping_count += 1;
+        let is_in_controller = map.get_controller_members().contains(&own.id);
+        if is_in_controller || (own.shard_index == 0 && !self.is_controller_reachable(now)) {
+            let is_absent =
+                |node: &&NodeRecord| node.state != NodeState::Up && node.shard_index == 0 && !node.is_gateway_only;
+            let (removed_nodes, down_nodes): (Vec<_>, _) = (self.copy.published.iterate_nodes_from(own.id))
+                .filter(is_absent)
+                .partition(|node| node.state == NodeState::Removed);
+            let removed_nodes = if self.is_cluster_available(now) { Vec::new() } else { removed_nodes };
+            for nodes in [down_nodes, removed_nodes] {
+                let count = if is_in_controller { nodes.len() } else { DOWN_PING_COUNT.min(nodes.len()) };
+                let indexes = (0..count).map(|offset| (self.gossip.down_ping_count + offset) % nodes.len());
+                addresses.extend(indexes.map(|index| &nodes[index].peer_address));
             }
+            self.gossip.down_ping_count += DOWN_PING_COUNT;
         }
         let is_join_ping_due = now >= self.gossip.next_join_ping_at || !self.is_in_cluster();
         if is_join_ping_due {

@@ -137,11 +137,18 @@ fn crash_nodes<const N: usize>(cluster: &mut Cluster, indexes: [usize; N]) -> [N
 /// Returns a cluster in which nodes 0 to 2 are down, and the ids of the lost nodes 1 and 2. Node 0 has the value 1 in its
 /// items. It has never heard of node 3, which has replaced it, and has the value 2.
 fn lose_peers_of_replacement() -> (Cluster, Table, [NodeId; 2]) {
+    let (mut cluster, table, _) = replace_first_node();
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    (cluster, table, node_ids)
+}
+
+/// Returns the cluster of [`lose_peers_of_replacement`] before the loss, and the id of node 0.
+fn replace_first_node() -> (Cluster, Table, NodeId) {
     let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..8, 1);
     cluster.advance_time(3 * SECOND);
-    cluster.crash_node(0);
+    let [replaced_id] = crash_nodes(&mut cluster, [0]);
     cluster.add_node_with_config(NodeConfig {
         join_addresses: [1, 2].map(create_address).into(),
         ..NodeConfig::new(create_address(3))
@@ -150,8 +157,30 @@ fn lose_peers_of_replacement() -> (Cluster, Table, [NodeId; 2]) {
     cluster.wait_for_replication();
     table.put_items(&mut cluster, 3, 0..8, 2);
     cluster.advance_time(3 * SECOND);
-    let node_ids = crash_nodes(&mut cluster, [1, 2]);
-    (cluster, table, node_ids)
+    (cluster, table, replaced_id)
+}
+
+#[test]
+fn test_recovery_through_a_removed_node_starts_from_its_replacement() {
+    for is_rebooted in [false, true] {
+        let (mut cluster, table, replaced_id) = replace_first_node();
+        remove_node(&mut cluster, 3, replaced_id);
+        cluster.advance_time(3 * SECOND);
+        let node_ids = crash_nodes(&mut cluster, [1, 2]);
+        if is_rebooted {
+            reboot_node(&mut cluster, 0)
+        } else {
+            cluster.start_node(0)
+        }
+        node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+        let result = recover_groups(&mut cluster, 0, true);
+        if matches!(result, Err(AdminError::Refused(_))) {
+            node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 3, node_id));
+            recover_groups(&mut cluster, 3, true).unwrap();
+        }
+        assert!(cluster.get_node(0).get_map().is_node_removed(replaced_id), "result={result:?}");
+        table.assert_values(&mut cluster, 3, 0..8, 2);
+    }
 }
 
 #[test]
