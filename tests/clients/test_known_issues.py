@@ -6,6 +6,7 @@ from typing import Any
 
 import boto3
 import pytest
+from botocore.exceptions import ClientError
 
 from cluster import Cluster, create_cluster
 from tables import build_index, build_indexed_definition, build_item
@@ -45,3 +46,27 @@ def test_largest_transaction_on_the_most_indexes_stays_within_the_memory(
         peak_rss_mib = max(node.read_peak_rss_mib() for node in small_cluster.nodes)
         if peak_rss_mib > MEMORY_MIB:
             raise MemoryExceededError(f"peak_rss_mib={peak_rss_mib} exceeds memory_mib={MEMORY_MIB}")
+
+
+def test_split_size_without_a_unit_is_refused(cluster: Cluster, table: str) -> None:
+    assert "at least 1KB" in cluster.run_command("admin", "set-limits", table, "--split-size=64").stderr
+
+
+@pytest.mark.xfail(reason="known issue 672", raises=AssertionError, strict=True)
+def test_split_size_that_gives_each_item_a_leaf_is_refused(cluster: Cluster, table: str) -> None:
+    assert cluster.run_command("admin", "set-limits", table, "--split-size=1KB").returncode != 0
+
+
+@pytest.mark.xfail(reason="known issue 688", raises=ClientError, strict=True)
+def test_attribute_type_accepts_a_value(client: Any, table: str) -> None:
+    values = {":price": {"N": "5"}, ":type": {"S": "N"}}
+    condition = {"ConditionExpression": "attribute_type(:price, :type)", "ExpressionAttributeValues": values}
+    client.put_item(TableName=table, Item=build_item("a", 1), **condition)
+
+
+@pytest.mark.xfail(reason="known issue 688", raises=AssertionError, strict=True)
+def test_query_that_reaches_its_last_possible_key_has_no_last_evaluated_key(client: Any, table: str) -> None:
+    client.put_item(TableName=table, Item=build_item("a", 1))
+    values = {":pk": {"S": "a"}, ":sk": {"N": "1"}}
+    condition = {"KeyConditionExpression": "pk = :pk AND sk = :sk", "ExpressionAttributeValues": values}
+    assert "LastEvaluatedKey" not in client.query(TableName=table, Limit=1, **condition)

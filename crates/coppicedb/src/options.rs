@@ -35,6 +35,12 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     size_bytes.ok_or_else(|| "expected a positive size such as 512KB, 64MB or 2GB".into())
 }
 
+/// Refuses a size that can only be a number whose unit was forgotten, since every item would get leaves of its own.
+pub fn parse_split_size(text: &str) -> Result<u64, String> {
+    let size_bytes = parse_size(text)?;
+    if size_bytes >= 1 << 10 { Ok(size_bytes) } else { Err("expected at least 1KB, such as 64MB".into()) }
+}
+
 fn parse_memory_size(text: &str) -> Result<u64, String> {
     let size_bytes = parse_size(text)?;
     if size_bytes >= MIN_MEMORY_BYTES { Ok(size_bytes) } else { Err("a node needs at least 256MB".into()) }
@@ -90,7 +96,7 @@ pub struct SharedOptions {
     #[arg(long, env = "COPPICE_MEMORY", value_name = "SIZE", value_parser = parse_memory_size)]
     pub memory: Option<u64>,
     /// Size at which a leaf splits; read when the cluster is bootstrapped [default: 64MB]
-    #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_size)]
+    #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_split_size)]
     pub split_size: Option<u64>,
     /// Writes per second at which a leaf splits; read when the cluster is bootstrapped [default: 500]
     #[arg(long, env = "COPPICE_SPLIT_WRITE_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]

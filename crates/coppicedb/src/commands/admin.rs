@@ -1,7 +1,7 @@
 //! The commands that send one admin request and print its response.
 
 use crate::admin_client::{AdminClient, ClientOptions};
-use crate::options::parse_size;
+use crate::options::parse_split_size;
 use crate::report;
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
@@ -37,7 +37,7 @@ pub enum AdminCommand {
         /// Name of the table
         table: String,
         /// Size at which a leaf splits
-        #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_size)]
+        #[arg(long, env = "COPPICE_SPLIT_SIZE", value_name = "SIZE", value_parser = parse_split_size)]
         split_size: Option<u64>,
         /// Writes per second at which a leaf splits
         #[arg(long, env = "COPPICE_SPLIT_WRITE_RATE", value_name = "N", value_parser = value_parser!(u32).range(1..))]

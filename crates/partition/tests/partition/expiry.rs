@@ -319,3 +319,26 @@ fn test_expired_item_is_deleted_although_checks_of_it_overlap() {
     }
     assert_eq!(count_items(&mut cluster), 0, "known issue 704");
 }
+
+#[test]
+#[should_panic(expected = "known issue 674")]
+fn test_small_table_expires_while_a_large_one_is_scanned() {
+    let mut cluster = create_cluster([]);
+    let padding = "x".repeat(100_000);
+    for index in 0..500 {
+        let attributes = format!(r#"{{"gold":{{"N":"{LIVE}"}},"padding":{{"S":"{padding}"}}}}"#);
+        cluster.write_item(create_json_put(&create_player_key(index), &attributes));
+    }
+    run_expiry(&mut cluster, NOW, 1);
+    let id = TableId(2);
+    let record = TableRecord { id, name: "small".into(), ..(*cluster.map.tables[&TABLE]).clone() };
+    cluster.map.tables.insert(id, Arc::new(record));
+    cluster.map.next_table_id = TableId(id.0 + 1);
+    let key: Key = [&id.get_range().start, &create_player_key(0)[TABLE.get_range().start.len()..]].concat().into();
+    // The first pass starts at a random key, so only the second is sure to read the whole large table.
+    for _ in 0..2 {
+        cluster.write_item(create_put(&key, EXPIRED));
+        run_expiry(&mut cluster, NOW, 11);
+        assert_eq!(cluster.read_item(&key), None, "known issue 674");
+    }
+}

@@ -380,3 +380,31 @@ fn test_put_follows_no_prepared_put_on_a_table_with_a_feed() {
         assert_eq!(cluster.take_vote(request_id), None);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 663")]
+fn test_local_read_does_not_wait_for_the_record_of_another_hash_key() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    cluster.write_item(create_put(&create_key("another player", 0), 1));
+    let request_id = submit_delivery_wait(cluster, &key);
+    let expected_response = Some(FeedResponse::Delivery(Some(get_next_key(&key))));
+    assert_eq!(take_response(cluster, request_id), expected_response, "known issue 663");
+}
+
+#[test]
+#[should_panic(expected = "known issue 673")]
+fn test_tombstone_is_purged_after_a_failover() {
+    for has_failover in [false, true] {
+        let cluster = &mut add_index(Cluster::new());
+        apply_value(cluster, &build_key(FEED, b"entry", &[]), 20, None);
+        if has_failover {
+            cluster.fail_over(ROOT);
+        }
+        for _ in 0..10 {
+            mark_group(cluster, ROOT, Timestamp(0), Timestamp(20));
+            cluster.advance_time(PartitionConfig::default().tombstone_delay);
+        }
+        let message = if has_failover { "known issue 673" } else { "the control has failed" };
+        assert_eq!(cluster.count_stored_items(ROOT), 0, "{message}");
+    }
+}

@@ -156,3 +156,24 @@ fn test_each_holder_that_blocks_a_request_is_awaited_once() {
     cluster.commit_key(attempts[0], &key);
     assert_eq!(cluster.awaited_commits, [holder, attempts[0]]);
 }
+
+/// Each waiting prepare holds its other items and a credit of its gateway, and is retried after the refusal.
+#[test]
+#[should_panic(expected = "known issue 665")]
+fn test_prepare_is_refused_at_once_if_its_item_cannot_serve_it_before_its_deadline() {
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
+    let mut holder = cluster.prepare_write(create_put(&key, 1));
+    for _ in 0..20 {
+        let attempt = cluster.issue_attempt_id();
+        cluster.submit_prepare(attempt, create_conditional_put(&key, 1, 0));
+        cluster.advance_time(Duration::from_millis(10));
+        cluster.commit_key(std::mem::replace(&mut holder, attempt), &key);
+    }
+    // At 100 commits a second, the last of these would wait for 40 s.
+    let request_ids = [(); 4_000].map(|()| {
+        let attempt = cluster.issue_attempt_id();
+        cluster.submit_prepare(attempt, create_conditional_put(&key, 1, 0))
+    });
+    assert!(cluster.take_reply(request_ids[3_999]).is_some(), "known issue 665");
+}

@@ -294,3 +294,18 @@ fn test_overwritten_values_are_merged_before_they_take_the_disk_reserve() {
     store.run_due_merges();
     assert!(store.sum_table_bytes() < size_bytes * 9 / 10, "size_bytes={size_bytes}, then {}", store.sum_table_bytes());
 }
+
+#[test]
+#[should_panic(expected = "known issue 664")]
+fn test_tails_of_a_table_with_long_hash_keys_take_under_a_fiftieth_of_its_size() {
+    let mut store = TestStore::new(0, StoreConfig::default());
+    let mut buffer = WriteBuffer::default();
+    let mut rng = Rng::with_seed(0);
+    for _ in 0..300 {
+        let hash_key = Vec::from_iter((0..2_040).map(|_| rng.u8(1..)));
+        (0..4).for_each(|sort_key| buffer.put(SPACE, &build_key(TableId(1), &hash_key, &[sort_key]), &[1; 2_200]));
+    }
+    store.write_checkpoint(&buffer);
+    let tail_bytes: u64 = store.layout.iterate_tables().map(|table| table.get_record().tail_bytes).sum();
+    assert!(tail_bytes < 1_200 * 4_240 / 50, "known issue 664: tail_bytes={tail_bytes}");
+}
