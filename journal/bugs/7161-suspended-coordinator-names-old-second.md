@@ -19,3 +19,5 @@ The limit that remains is a wrong clock that is shown as synchronized or is trus
 **Cost.** One request after each jump of a clock.
 
 **Test.** `clocks.rs` in `crates/sim/src/backup/tests/`. `test_restore_reports_a_time_that_only_an_unsynchronized_clock_named` checks the warning, and `test_restore_refuses_a_second_on_which_two_machines_disagreed` the remedy.
+
+`test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail. A node could refuse that restore only by refusing every `--time` of a cluster with one machine, since the frozen and the running machine execute the same instructions.

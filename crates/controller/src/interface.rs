@@ -22,6 +22,8 @@ pub struct AgentConfig {
     pub read_unix_seconds: fn() -> u64,
     /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
     pub read_clock_error: fn() -> Option<std::time::Duration>,
+    /// Returns the latest Unix time that the wall clock may confirm for time to live, as after a jump across a restart.
+    pub read_max_confirmed_seconds: fn() -> u64,
 }
 
 /// A group that a node leads.

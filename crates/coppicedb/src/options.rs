@@ -299,6 +299,10 @@ pub struct NodeOptions {
     /// When SIGTERM gives peers resume tokens, with which the node serves after a reboot although another peer is down
     #[arg(long, env = "COPPICE_RESUME_TOKENS", value_name = "WHEN", value_enum, default_value_t)]
     pub resume_tokens: ResumeTokenMode,
+    /// A Unix time that has passed. After a stop of over 10 minutes, time to live otherwise continues from the time of
+    /// the stop, until two other machines confirm the clock, or for a day
+    #[arg(long, env = "COPPICE_CONFIRMED_TIME", value_name = "SECONDS")]
+    pub confirmed_time: Option<u64>,
     /// Serve the API over TLS, with a certificate that the node derives from the cluster key [default: on, unless
     /// --listen is a loopback address]
     #[arg(long, env = "COPPICE_TLS", value_parser = BoolishValueParser::new())]

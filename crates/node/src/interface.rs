@@ -56,6 +56,8 @@ pub struct NodeConfig {
     pub read_unix_seconds: fn() -> u64,
     /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
     pub read_clock_error: fn() -> Option<Duration>,
+    /// Returns the latest Unix time that the wall clock may confirm for time to live, as after a jump across a restart.
+    pub read_max_confirmed_seconds: fn() -> u64,
 }
 
 impl NodeConfig {
@@ -80,6 +82,7 @@ impl NodeConfig {
             budget: None,
             read_unix_seconds: || 0,
             read_clock_error: || Some(Duration::ZERO),
+            read_max_confirmed_seconds: || u64::MAX,
             peer_address,
         }
     }

@@ -127,6 +127,7 @@ impl Node {
             cluster_settings: config.settings,
             read_unix_seconds: config.read_unix_seconds,
             read_clock_error: config.read_clock_error,
+            read_max_confirmed_seconds: config.read_max_confirmed_seconds,
         };
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
         let rollbacks = RollbackDetector::load(&host, config.history)?;

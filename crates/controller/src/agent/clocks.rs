@@ -66,7 +66,7 @@ impl StepFilter {
         if self.step.is_none() && unix_seconds > expected_seconds {
             tracing::warn!(
                 step_seconds = unix_seconds - expected_seconds,
-                "the wall clock has stepped forward; time to live ignores the step for a day, or until a restart"
+                "the wall clock has stepped forward; time to live ignores the step for a day; see --confirmed-time"
             );
         }
         if now - self.step.get_or_insert(reading).time < STEP_CONFIRMATION_DELAY {
@@ -83,7 +83,7 @@ pub(crate) struct ClockReading {
     /// Without a recent step forward.
     unix_seconds: u64,
     unfiltered_seconds: u64,
-    /// `None` if the clock is not synchronized.
+    /// It covers an unconfirmed jump across a restart, and is `None` if the clock is not synchronized.
     max_error: Option<Duration>,
 }
 
@@ -100,7 +100,7 @@ pub(super) type ClockReadings = BTreeMap<String, ClockReading>;
 /// Returns the latest time that `min_count` of `times` have reached.
 fn find_reached_time(mut times: Vec<u64>, min_count: usize) -> Option<u64> {
     times.sort_unstable();
-    times.iter().nth_back(min_count - 1).map(|&time| time.min(times[0] + MAX_LEAD_SECONDS))
+    times.iter().nth_back(min_count - 1).copied()
 }
 
 impl Agent {
@@ -112,11 +112,9 @@ impl Agent {
     fn take_clock_reading(&mut self, now: MonotonicTime) -> ClockReading {
         // In the other order, a first synchronization in between would vouch for a wrong time.
         let (max_error, unfiltered_seconds) = ((self.config.read_clock_error)(), (self.config.read_unix_seconds)());
-        ClockReading {
-            unix_seconds: self.step_filter.filter_reading(unfiltered_seconds, now),
-            unfiltered_seconds,
-            max_error,
-        }
+        let unix_seconds = self.step_filter.filter_reading(unfiltered_seconds, now);
+        let jump = Duration::from_secs(unix_seconds.saturating_sub((self.config.read_max_confirmed_seconds)()));
+        ClockReading { unix_seconds, unfiltered_seconds, max_error: max_error.map(|error| error.max(jump)) }
     }
 
     pub(super) fn read_clock(&mut self, now: MonotonicTime) -> Answer {
@@ -145,10 +143,11 @@ impl Agent {
         let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
         let has_other_machine = nodes.any(|node| node.state != NodeState::Removed && node.machine != *own_machine);
         let min_count = 1 + usize::from(has_other_machine);
-        let unix_seconds =
-            find_reached_time(readings.values().map(|reading| reading.unix_seconds).collect(), min_count).ok_or_else(
-                || AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock")),
-            )?;
+        let times = readings.values().map(|reading| reading.unix_seconds);
+        let reached_seconds = find_reached_time(times.clone().collect(), min_count).ok_or_else(|| {
+            AdminError::Unavailable(format!("no machine but {own_machine} gave the time of its clock"))
+        })?;
+        let unix_seconds = times.map(|time| time + MAX_LEAD_SECONDS).fold(reached_seconds, u64::min);
         let confirmed_times = readings.values().filter_map(ClockReading::compute_confirmed_seconds).collect();
         Ok(AgreedTime {
             unix_seconds,

@@ -88,6 +88,28 @@ fn test_machines_with_other_time_sources_outvote_a_wrong_time_service() {
 }
 
 #[test]
+fn test_unconfirmed_jump_delays_expiry_only_without_two_other_machines() {
+    WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
+    for (node_count, jumped_count, expected_lead) in [(1, 1, 0), (3, 3, 0), (3, 2, 0), (3, 1, DAY_SECONDS)] {
+        let mut cluster = start_cluster(node_count, node_count);
+        for index in 0..jumped_count {
+            cluster.stop_node(index);
+            cluster.nodes[index].config.read_max_confirmed_seconds = || TRUE_SECONDS;
+            cluster.start_node(index);
+        }
+        let lead_seconds = read_lead_seconds(&mut cluster);
+        assert_eq!(lead_seconds, expected_lead, "node_count={node_count}, jumped_count={jumped_count}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "stated limit 14")]
+fn test_synchronized_clocks_are_not_believed_if_they_were_ahead_from_the_first_start() {
+    WRONG_SECONDS.set(TRUE_SECONDS + DAY_SECONDS);
+    assert_eq!(read_lead_seconds(&mut start_cluster(3, 3)), 0, "stated limit 14");
+}
+
+#[test]
 fn test_readings_for_a_backup_follow_a_step_at_once() {
     WRONG_SECONDS.set(TRUE_SECONDS);
     let mut cluster = start_cluster(3, 3);

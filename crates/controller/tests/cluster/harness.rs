@@ -217,6 +217,7 @@ impl Cluster {
             cluster_settings: Default::default(),
             read_unix_seconds: || 1_000,
             read_clock_error: || Some(Duration::ZERO),
+            read_max_confirmed_seconds: || u64::MAX,
         };
         self.nodes.push(Node { config, agent: None, stored: None, unsynced: None });
         self.wipe_node(index);

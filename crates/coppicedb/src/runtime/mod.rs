@@ -32,6 +32,7 @@ mod keys;
 mod mailbox;
 mod memory;
 mod metrics;
+mod passed_time;
 mod previous_address;
 mod request_counts;
 mod resume_tokens;
@@ -131,6 +132,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     // The other eighths are for HTTP buffers and requests in flight. Raft entries take the memory of the item cache.
     let storages = open_storages(options, shard_count, node_config.memory_bytes / 8 * 6, &disk_budget)?;
 
+    let jump_guard = wall_clock::are_jumps_checked(options)
+        .then(|| passed_time::JumpGuard::from_directory(&options.data_dir, options.confirmed_time));
+
     let directory_id = backup::read_directory_id(&options.data_dir)
         .with_context(|| format!("cannot read the metadata of --data-dir {}", options.data_dir.display()))?;
     let mut shared =
@@ -210,6 +214,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         );
         if !options.gateway_only && !wall_clock::is_clock_trusted(options) {
             tokio::spawn(wall_clock::log_synchronization_changes());
+        }
+        if let Some(guard) = jump_guard {
+            tokio::spawn(guard.run_updates(Arc::clone(&shared)));
         }
         if !first_shard.is_in_cluster {
             tracing::info!(
@@ -314,6 +321,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     if !wall_clock::is_clock_trusted(options) {
         config.read_clock_error = wall_clock::read_clock_error;
     }
+    config.read_max_confirmed_seconds = passed_time::read_max_confirmed_seconds;
     config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;

@@ -8,10 +8,19 @@ use std::{io, time::Duration};
 const UNSYNCHRONIZED_ERROR: Duration = Duration::from_secs(16);
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Returns whether the clock counts without a time service. A loopback node without keys is for development.
-pub fn is_clock_trusted(options: &NodeOptions) -> bool {
+fn is_development_node(options: &NodeOptions) -> bool {
     let has_keys = options.shared.credentials_file.is_some() || options.shared.cluster_key_file.is_some();
-    options.shared.trust_clock || (is_loopback(options.listen) && !has_keys)
+    is_loopback(options.listen) && !has_keys
+}
+
+/// Returns whether the clock counts without a time service.
+pub fn is_clock_trusted(options: &NodeOptions) -> bool {
+    options.shared.trust_clock || is_development_node(options)
+}
+
+/// Returns whether a jump across a restart delays expiry. A development node is stopped most of the time.
+pub fn are_jumps_checked(options: &NodeOptions) -> bool {
+    !options.gateway_only && (options.shared.trust_clock || !is_development_node(options))
 }
 
 /// Returns the maximum error of the wall clock, or `None` if it is not synchronized.

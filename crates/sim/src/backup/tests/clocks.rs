@@ -50,6 +50,16 @@ fn test_second_after_a_suspension_with_stopped_clocks_has_no_later_write() {
 }
 
 #[test]
+#[should_panic(expected = "stated limit 161: table=receipts-copy has keys=[1, 2]")]
+fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
+    run_test(async |check| {
+        check.host.other_clock_count.set(0);
+        let time = check.write_around_suspension().await?;
+        check.check_first_item_or_gap(time).await.context("stated limit 161")
+    });
+}
+
+#[test]
 fn test_restore_reports_a_time_that_only_an_unsynchronized_clock_named() {
     run_test(async |check| {
         for (other_clock_count, is_unsynchronized, expected_count) in [(0, false, 0), (2, true, 0), (0, true, 1)] {
