@@ -174,7 +174,8 @@ class LocalCluster(Generic[NodeType]):
         self.nodes: list[NodeType] = []
         self.endpoints: list[str] = []
         write_credentials_file(self.credentials_file, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
-        (directory / "cluster.key").write_text(secrets.token_hex(32))
+        # The zeros mark a key that needs no init token, which releases without `keygen --no-init-token` accept too.
+        (directory / "cluster.key").write_text("00000000" + secrets.token_hex(28))
 
     def add_node(
         self, flags: Mapping[str, object], arguments: Sequence[str] = (), prefix: Sequence[str] = ()

@@ -212,7 +212,8 @@ impl LocalCluster {
             // A port conflict must not make this supervisor found a cluster from another directory's nodes.
             let has_started = |node: &LocalNode| Path::new(&node.data_dir).is_dir();
             ensure!(self.nodes.iter().all(has_started), "a node has not created its directory");
-            if !healths.iter().any(|health| health.is_in_cluster) && bootstrap_without_token(client)?.is_none() {
+            // `BOOTSTRAP_FILE_NAME` keeps this directory from founding a second cluster.
+            if !healths.iter().any(|health| health.is_in_cluster) && bootstrap_without_token(client, true)?.is_none() {
                 bootstrap_with_token(client, &self.init_token_path).context(TokenInitFailure)?;
             }
             self.write_json_file(BOOTSTRAP_FILE_NAME, &BootstrappedCluster { first_peer_port: self.first_peer_port })?;

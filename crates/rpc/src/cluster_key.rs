@@ -5,6 +5,8 @@ use ring::{digest, hmac, rand::SecureRandom};
 const SECRET_SIZE_BYTES: usize = 32;
 /// Distinguishes an init token from a cluster key.
 pub const INIT_TOKEN_PREFIX: &str = "init-";
+/// Starts the secret of a key that may found any number of clusters. Earlier releases read it as any other secret.
+const REUSABLE_KEY_PREFIX: [u8; 4] = [0; 4];
 
 type Secret = [u8; SECRET_SIZE_BYTES];
 
@@ -48,6 +50,18 @@ impl ClusterKey {
     /// Returns a new key without an init token, from the operating system's random number generator.
     pub fn generate_key() -> Self {
         Self { secret: generate_secret(), init_token_digest: None }
+    }
+
+    /// Returns a new key without an init token, for which [`Self::is_reusable`] holds.
+    pub fn generate_reusable_key() -> Self {
+        let mut key = Self::generate_key();
+        key.secret[..REUSABLE_KEY_PREFIX.len()].copy_from_slice(&REUSABLE_KEY_PREFIX);
+        key
+    }
+
+    /// Returns whether the key was generated for any number of clusters.
+    pub fn is_reusable(&self) -> bool {
+        self.secret.starts_with(&REUSABLE_KEY_PREFIX)
     }
 
     /// Returns a new init token, which `init` then needs on the nodes with this key.

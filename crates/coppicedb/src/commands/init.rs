@@ -23,6 +23,10 @@ pub struct InitOptions {
     /// [default: cluster.init-token beside --credentials-file, or else in this directory]
     #[arg(long, env = "COPPICE_INIT_TOKEN_FILE", value_name = "FILE")]
     init_token_file: Option<PathBuf>,
+    /// Found the cluster although the nodes' cluster key has no init token, as one of an earlier release. If another
+    /// cluster has that key, both can serve and lose writes
+    #[arg(long, env = "COPPICE_ALLOW_KEY_REUSE", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_key_reuse: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -33,7 +37,7 @@ pub fn run_init(options: &InitOptions) -> Result<()> {
     while client.fetch_health().is_err() && Instant::now() < deadline {
         std::thread::sleep(POLL_INTERVAL);
     }
-    let confirmation = match bootstrap_without_token(&client)? {
+    let confirmation = match bootstrap_without_token(&client, options.allow_key_reuse)? {
         Some(confirmation) => confirmation,
         None => {
             let key_path = options.client.credentials_file.clone().unwrap_or_default().with_file_name("cluster.key");
@@ -48,8 +52,15 @@ pub fn run_init(options: &InitOptions) -> Result<()> {
 }
 
 /// Returns `None`, and changes nothing, if the node's cluster key has an init token.
-pub fn bootstrap_without_token(client: &AdminClient) -> Result<Option<Confirmation>> {
-    match client.fetch_response(&AdminRequest::Init) {
+pub fn bootstrap_without_token(client: &AdminClient, allow_key_reuse: bool) -> Result<Option<Confirmation>> {
+    #[derive(Serialize)]
+    struct RequestWithPermission {
+        #[serde(flatten)]
+        request: AdminRequest,
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        allow_key_reuse: bool,
+    }
+    match client.fetch_response(&RequestWithPermission { request: AdminRequest::Init, allow_key_reuse }) {
         Err(error) if matches!(error.downcast_ref(), Some(StatusError { status: INIT_TOKEN_REQUIRED_STATUS, .. })) => {
             Ok(None)
         }

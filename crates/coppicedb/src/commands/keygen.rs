@@ -99,7 +99,8 @@ fn build_files(options: &KeygenOptions) -> Result<Vec<OutputFile>> {
     }
     let mut files = vec![build_credentials_file(options)?];
     if !options.access_key_only {
-        let mut key = ClusterKey::generate_key();
+        let mut key =
+            if options.no_init_token { ClusterKey::generate_reusable_key() } else { ClusterKey::generate_key() };
         let init_token = (!options.no_init_token).then(|| key.generate_init_token() + "\n");
         files.push(OutputFile::from_secret(
             key_path,

@@ -103,6 +103,8 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
         certificate_source.map(|source| ApiCertificate::from_source(source, cluster_key.clone())).transpose()?;
     let tls_acceptor = certificate.clone().map(ApiCertificate::create_acceptor).transpose()?;
     let key_fingerprint = cluster_key.as_ref().map_or(0, ClusterKey::derive_fingerprint);
+    let is_key_possibly_used =
+        cluster_key.as_ref().is_some_and(|key| key.get_init_token_digest().is_none() && !key.is_reusable());
     let cluster_key = cluster_key.map(|key| if credentials.is_some() { key } else { key.derive_unsigned_api_key() });
     if options.uses_tls_by_default() {
         tls_upgrade::check_tls_default(&options.data_dir)?;
@@ -140,6 +142,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let mut shared =
         SharedState::new(shard_count, active_count, thread_count, addresses.advertise.clone(), directory_id);
     shared.init_token_digest = cluster_key.as_ref().and_then(ClusterKey::get_init_token_digest);
+    shared.is_key_possibly_used = is_key_possibly_used;
     shared.key_fingerprint = key_fingerprint;
     shared.api_certificate = certificate;
     shared.slow_request_filter = Some(slow_requests::SlowRequestFilter::new(options.shared.slow_request_threshold));

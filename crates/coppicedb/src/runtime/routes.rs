@@ -117,7 +117,7 @@ async fn serve_admin_route(
         Ok(slot) => slot,
         Err(message) => return Ok(create_error_response(503, &message)),
     };
-    let (request, token_digest) = match parse_admin_request(&canonical_name, http_request.body) {
+    let (request, init_parameters) = match parse_admin_request(&canonical_name, http_request.body) {
         Ok(parsed) => parsed,
         Err(error) => return Ok(create_error_response(400, &format!("the admin request is invalid: {error}"))),
     };
@@ -126,7 +126,7 @@ async fn serve_admin_route(
     if let Some(subject) = &audit_subject {
         audit_log.log_change(&permissions.key_id, operation, subject, id);
     }
-    let response = match check_init_token(shared, &request, token_digest) {
+    let response = match check_init_token(shared, &request, init_parameters) {
         Some(refusal) => refusal,
         None => serve_operator(shared, backup, request).await,
     };
@@ -203,12 +203,29 @@ async fn serve_operator(shared: &SharedState, backup: &BackupHost<'_>, request: 
     }
 }
 
-/// Returns the refusal of a step of `init` whose token, with `token_digest`, is not that of the cluster key.
+/// The parameters that permit `init`.
+#[derive(Default)]
+struct InitParameters {
+    /// The digest of `init_token`.
+    token_digest: Option<InitTokenDigest>,
+    allow_key_reuse: bool,
+}
+
+/// Returns the refusal of a step of `init` that does not show that the cluster key is unused.
 fn check_init_token(
     shared: &SharedState,
     request: &OperatorRequest,
-    token_digest: Option<InitTokenDigest>,
+    InitParameters { token_digest, allow_key_reuse }: InitParameters,
 ) -> Option<OtherResponse> {
+    let is_init = matches!(request, OperatorRequest::Admin(AdminRequest::Init | AdminRequest::InitStep { .. }));
+    if is_init && shared.is_key_possibly_used && !allow_key_reuse && shared.get_shard(0).get_map().cluster_id == 0 {
+        return Some(create_error_response(
+            400,
+            "this node's cluster key has no init token, so it can already belong to a cluster. If that cluster has \
+             data, start its other nodes: emptied ones join them without init. For a new cluster, run `coppice keygen`, \
+             or pass --allow-key-reuse if no other node with this key can ever run again",
+        ));
+    }
     let expected_digest = shared.init_token_digest?;
     match request {
         OperatorRequest::Admin(AdminRequest::Init) => Some(create_error_response(
@@ -226,12 +243,12 @@ fn get_required_role(operation: &str) -> Role {
     if READ_ONLY_OPERATIONS.contains(&operation) { Role::ReadOnly } else { Role::Admin }
 }
 
-/// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty. Also returns the
-/// digest of the parameter `init_token`.
-fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(OperatorRequest, Option<InitTokenDigest>)> {
+/// Combines the operation in the path with the parameters in `body`, which is a JSON object or empty. Also returns those
+/// that permit `init`.
+fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(OperatorRequest, InitParameters)> {
     if operation == SALVAGE_STEP_OPERATION {
         let SalvageStepBody { job_id, step } = serde_json::from_slice(body)?;
-        return Ok((OperatorRequest::Backup(BackupRequest::SalvageStep { job_id, step }), None));
+        return Ok((OperatorRequest::Backup(BackupRequest::SalvageStep { job_id, step }), InitParameters::default()));
     }
     anyhow::ensure!(body.len() <= MAX_ADMIN_BODY_BYTES, "the body exceeds limit_bytes={MAX_ADMIN_BODY_BYTES}");
     let mut fields: Map<String, Value> = if body.is_empty() { Map::new() } else { serde_json::from_slice(body)? };
@@ -240,6 +257,7 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(Operator
     let is_stream_archive = operation == "set_stream_archive";
     fields.insert("operation".into(), operation.into());
     let token_digest = fields.remove("init_token").as_ref().and_then(Value::as_str).map(InitTokenDigest::from_token);
+    let allow_key_reuse = operation.starts_with("init") && fields.remove("allow_key_reuse") == Some(true.into());
     let request = if is_backup_request {
         OperatorRequest::Backup(serde_json::from_value(fields.into())?)
     } else if is_history {
@@ -251,7 +269,7 @@ fn parse_admin_request(operation: &str, body: &[u8]) -> anyhow::Result<(Operator
     } else {
         OperatorRequest::Admin(serde_json::from_value(fields.into())?)
     };
-    Ok((request, token_digest))
+    Ok((request, InitParameters { token_digest, allow_key_reuse }))
 }
 
 async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult {

@@ -171,6 +171,8 @@ pub struct SharedState {
     pub has_changed_address: AtomicBool,
     /// Set if `init` needs the token of the cluster key.
     pub init_token_digest: Option<InitTokenDigest>,
+    /// The cluster key has no init token, and was not generated for several clusters.
+    pub is_key_possibly_used: bool,
     /// See [`coppicedb_feed::ObjectClient::get_key_fingerprint`].
     pub key_fingerprint: u64,
     /// Set if the API uses TLS.
@@ -204,6 +206,7 @@ impl SharedState {
             directory_id,
             has_changed_address,
             init_token_digest: None,
+            is_key_possibly_used: false,
             key_fingerprint: 0,
             api_certificate: None,
             slow_request_filter: None,

@@ -113,6 +113,25 @@ fn test_cluster_key_without_a_token_needs_none() {
 }
 
 #[test]
+fn test_key_of_an_earlier_release_founds_no_second_cluster_unless_that_is_allowed() {
+    let sandbox = Sandbox::new();
+    fs::write(sandbox.get_path("cluster.key"), "5a".repeat(32)).unwrap();
+    let nodes = [0, 1, 2].map(|index| start_node(&sandbox, index, &[0], "cluster.key"));
+    sandbox.expect_failure(&format_init(&sandbox, 0, ""), "--allow-key-reuse");
+    sandbox.expect_success(&format_init(&sandbox, 0, "--allow-key-reuse"));
+    wait_for_replicas(&sandbox, nodes.len());
+    sandbox.expect_failure(&format_init(&sandbox, 0, ""), "already");
+    drop(nodes);
+
+    fs::remove_dir_all(sandbox.get_path("node-0")).unwrap();
+    let _seed = start_node(&sandbox, 0, &[0], "cluster.key");
+    sandbox.expect_failure(&format_init(&sandbox, 0, ""), "--allow-key-reuse");
+    assert!(!is_in_cluster(&sandbox, 0));
+    let _others = [1, 2].map(|index| start_node(&sandbox, index, &[0], "cluster.key"));
+    wait_until("the emptied seed has joined", || is_in_cluster(&sandbox, 0));
+}
+
+#[test]
 fn test_local_cluster_spends_the_token_of_its_key() {
     let sandbox = Sandbox::new();
     sandbox.expect_success("keygen");
