@@ -164,7 +164,8 @@ impl LocalCluster {
             // A first start that failed, as after a port conflict, can be repeated with another --port.
             let moved_from = read_bound_address(Path::new(&data_dir))
                 .filter(|address| *address != peer_listen && !bootstrap_path.exists());
-            let command = command.chain(moved_from.iter().flat_map(|address| ["--moved-from", address]));
+            let command =
+                command.chain(moved_from.iter().flat_map(|address| ["--moved-from", address, "--confirm-move"]));
             let api_url = format!("http://{listen}");
             let mut node = LocalNode {
                 pid: 0,

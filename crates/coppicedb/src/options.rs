@@ -281,6 +281,10 @@ pub struct NodeOptions {
     /// indexes wrong
     #[arg(long, env = "COPPICE_ACCEPT_MIXED_DISKS", requires_if("true", "history"), value_parser = BoolishValueParser::new())]
     pub accept_mixed_disks: bool,
+    /// Accept --moved-from with an unchanged cluster key although no other node answers, as when all nodes move at once.
+    /// The directory must never start at its previous address again
+    #[arg(long, env = "COPPICE_CONFIRM_MOVE", value_parser = BoolishValueParser::new())]
+    pub confirm_move: bool,
     /// Peer addresses of some nodes of the cluster; may include this node. A cluster of one node grows only if this
     /// names another
     #[arg(long, env = "COPPICE_JOIN", value_name = "HOST:PORT,...", value_delimiter = ',')]

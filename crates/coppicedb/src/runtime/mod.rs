@@ -173,7 +173,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             config,
             node_config: node_config.clone(),
             data_directory: options.data_dir.clone(),
-            moved_from: options.moved_from.clone(),
+            move_settings: previous_address::MoveSettings::from_options(options, key_fingerprint),
             storage: opened.storage,
             recovery: opened.recovery,
             storage_threads: StorageThreads::spawn_threads(

@@ -3,7 +3,7 @@
 use super::api_thread::ApiThread;
 use super::core_loop::CoreLoop;
 use super::create_runtime;
-use super::previous_address::bind_address;
+use super::previous_address::{MoveSettings, bind_address};
 use super::shard_directories::delete_shard_directory;
 use super::shared::SharedState;
 use super::storage_threads::StorageThreads;
@@ -11,7 +11,7 @@ use crate::affinity::join_reserved_cpu;
 use crate::allocator::enable_thread_cache;
 use coppicedb_disk::DiskBudget;
 use coppicedb_node::{Node, NodeConfig, NodeError, Shard, ShardConfig};
-use coppicedb_protocol::{NodeId, PeerAddress};
+use coppicedb_protocol::NodeId;
 use coppicedb_rpc::Transport;
 use coppicedb_storage::{Recovery, Storage};
 use std::future::{pending, poll_fn};
@@ -34,7 +34,7 @@ pub struct ShardThread {
     pub config: ShardConfig,
     pub node_config: NodeConfig,
     pub data_directory: PathBuf,
-    pub moved_from: Option<PeerAddress>,
+    pub move_settings: MoveSettings,
     pub storage: Storage,
     pub recovery: Recovery,
     pub storage_threads: StorageThreads,
@@ -105,9 +105,9 @@ impl ShardThread {
                 check_gateway_directory(shard.get_node())?;
             }
             if index == 0 {
-                let moved_from = self.moved_from.as_deref();
+                let settings = &self.move_settings;
                 let has_changed_address =
-                    bind_address(shard.get_node(), &address, moved_from, &address_check, &self.data_directory).await?;
+                    bind_address(shard.get_node(), &address, settings, &address_check, &self.data_directory).await?;
                 shared.has_changed_address.store(has_changed_address, Ordering::Relaxed);
             }
             let node_id = shard.get_node().get_node_id();

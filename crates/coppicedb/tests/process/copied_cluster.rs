@@ -29,6 +29,23 @@ fn start_moved_node(
     join_indexes: [u16; 3],
     key_file: &str,
 ) -> Option<Process> {
+    let move_flag = previous_index.map(|index| format!("--moved-from {}", format_address(sandbox, index)));
+    start_with_flags(sandbox, index, &move_flag.unwrap_or_default(), join_indexes, key_file)
+}
+
+/// Returns `None` if the node refuses its directory.
+fn start_confirmed_node(sandbox: &Sandbox, index: u16, previous_index: u16, join_indexes: [u16; 3]) -> Option<Process> {
+    let move_flags = format!("--moved-from {} --confirm-move", format_address(sandbox, previous_index));
+    start_with_flags(sandbox, index, &move_flags, join_indexes, ORIGINAL_KEY_FILE)
+}
+
+fn start_with_flags(
+    sandbox: &Sandbox,
+    index: u16,
+    move_flags: &str,
+    join_indexes: [u16; 3],
+    key_file: &str,
+) -> Option<Process> {
     let count_refusals = || {
         let log = fs::read_to_string(sandbox.get_path("commands.log")).unwrap_or_default();
         log.matches("a new --cluster-key-file").count()
@@ -36,8 +53,7 @@ fn start_moved_node(
     let previous_refusal_count = count_refusals();
     let is_refused = || count_refusals() > previous_refusal_count;
     let join_list = join_indexes.map(|index| format_address(sandbox, index)).join(",");
-    let move_flag = previous_index.map(|index| format!("--moved-from {}", format_address(sandbox, index)));
-    let flags = format!("--join {join_list} --cluster-key-file {key_file} {}", move_flag.unwrap_or_default());
+    let flags = format!("--join {join_list} --cluster-key-file {key_file} {move_flags}");
     let process = sandbox.spawn_node(index, &flags);
     wait_until("the node listens or is refused", || {
         is_refused() || send_get(&sandbox.get_url(index.into()), "/health").is_some()
@@ -127,11 +143,12 @@ fn test_nodes_move_from_addresses_that_are_closed_silent_or_held_by_another_node
     fs::rename(sandbox.get_path("node-1"), sandbox.get_path("node-0")).unwrap();
     let _silent_listener = TcpListener::bind(format_address(&sandbox, 2)).unwrap();
     let indexes = [0, COPY_INDEXES[0], COPY_INDEXES[2]];
-    let nodes = [(0, 1), (COPY_INDEXES[0], 0), (COPY_INDEXES[2], 2)].map(|(index, previous_index)| {
+    let first_node = start_confirmed_node(&sandbox, 0, 1, indexes).unwrap();
+    let nodes = [(COPY_INDEXES[0], 0), (COPY_INDEXES[2], 2)].map(|(index, previous_index)| {
         start_moved_node(&sandbox, index, Some(previous_index), indexes, ORIGINAL_KEY_FILE).unwrap()
     });
     put_item(&sandbox, 0, 1);
-    drop(nodes);
+    drop((first_node, nodes));
     // A later start needs no flag, and ignores one that has remained.
     let _nodes = [(0, Some(1)), (COPY_INDEXES[0], None), (COPY_INDEXES[2], None)].map(|(index, previous_index)| {
         start_moved_node(&sandbox, index, previous_index, indexes, ORIGINAL_KEY_FILE).unwrap()
@@ -156,6 +173,45 @@ fn test_copy_without_moved_from_is_refused_while_its_original_is_down() {
     let _originals = start_nodes(&sandbox, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE);
     assert!(fs::read_to_string(address_path).unwrap().starts_with(&format_address(&sandbox, 0)));
     assert_eq!(scan_ids(&sandbox, 0), [0]);
+}
+
+#[test]
+fn test_copy_with_the_old_key_is_refused_while_its_original_is_down() {
+    let sandbox = create_copied_cluster();
+    assert!(start_moved_copies(&sandbox, ORIGINAL_KEY_FILE).iter().all(Option::is_none), "a copy has started");
+    // A copy can also have kept the join addresses of its original.
+    let start_last_copy =
+        |join_indexes| start_moved_node(&sandbox, COPY_INDEXES[2], Some(2), join_indexes, ORIGINAL_KEY_FILE);
+    assert!(start_last_copy(ORIGINAL_INDEXES).is_none());
+    let _originals = [0, 1].map(|index| start_node(&sandbox, index, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap());
+    assert!(start_last_copy(COPY_INDEXES).is_none());
+
+    create_key(&sandbox, "copy.key");
+    let _copies = start_moved_copies(&sandbox, "copy.key").map(Option::unwrap);
+    assert_eq!(scan_ids(&sandbox, COPY_INDEXES[0]), [0]);
+}
+
+#[test]
+fn test_node_moves_without_a_confirmation_while_another_runs() {
+    let sandbox = create_copied_cluster();
+    let _original = start_node(&sandbox, 0, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap();
+    // The second node is its own only join address, so it asks the nodes of its map.
+    let _moved_nodes = [(1, ORIGINAL_INDEXES), (2, [2, 2, COPY_INDEXES[2]])].map(|(index, join_indexes)| {
+        let new_index = COPY_INDEXES[usize::from(index)];
+        start_moved_node(&sandbox, new_index, Some(index), join_indexes, ORIGINAL_KEY_FILE).unwrap()
+    });
+    put_item(&sandbox, COPY_INDEXES[2], 1);
+    assert_eq!([0, COPY_INDEXES[1]].map(|index| scan_ids(&sandbox, index)), [[0, 1]; 2]);
+}
+
+/// The copy has the same input as a node that has moved.
+#[test]
+#[should_panic(expected = "stated limit 278")]
+fn test_copy_of_a_stopped_node_is_refused_although_it_joins_the_running_ones() {
+    let sandbox = create_copied_cluster();
+    let _originals = [0, 1].map(|index| start_node(&sandbox, index, ORIGINAL_INDEXES, ORIGINAL_KEY_FILE).unwrap());
+    let copy = start_moved_node(&sandbox, COPY_INDEXES[2], Some(2), ORIGINAL_INDEXES, ORIGINAL_KEY_FILE);
+    assert!(copy.is_none(), "stated limit 278");
 }
 
 #[test]
