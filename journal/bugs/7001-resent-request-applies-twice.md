@@ -42,3 +42,19 @@ the unit tests of `call.rs`, and the simulator, which sends dated copies to new 
 **Replaced tests.** The tests of entry 430 required that an equal number applies again, which is this bug. Their successors send the same kinds of request, with the retry before the copies. They require that the retry gets the first result, and
 that the repeated ones neither apply nor get 200: the three tests above, `test_first_try_is_ambiguous_while_a_ledger_intent_outlives_the_record_of_its_tries`,
 the simulator's `reused_ids` workload, and `check_repeated_ids` of `tests/promises`.
+
+## A copy that a proxy has marked
+
+The review of the stated limits noted that the argument above needs a gateway that cannot tell a proxy from a client. Most proxies add `X-Forwarded-For`, `Forwarded` or `Via`.
+A mutation with such a header and an invocation id now gets 500 wherever it got `ThrottlingException`, as every retry already did.
+
+**Cost.** Behind such a proxy, a shed first attempt no longer tells its client that nothing was applied, and an SDK's adaptive mode does not slow down for it.
+Numbering it as a retry, as for C++, was rejected: each proxied write would store its call, and would outrank direct clients in an overload.
+
+**What remains.** Three answers stay, because a 500 would break ordinary use behind every proxy.
+
+- `UnprocessedItems` is how a bulk load is paced. A 500 in its place would exhaust the SDK's attempts.
+- An authentication error is how an SDK learns that its clock is wrong, and how a user learns of a wrong key.
+- A proxy without such a header gives the gateway the bytes of a direct client.
+
+**Tests.** `test_write_from_a_proxy_is_not_refused_because_it_can_be_the_copy_of_an_applied_one` fails without the fix. `test_copy_of_an_applied_write_is_not_refused_behind_a_proxy_without_a_header` is expected to fail.

@@ -32,3 +32,5 @@ whether or not an original runs on another node, and delaying every such 500 was
 
 The checkers of `tests/promises`, the simulator and `coppice bench` are unchanged. They see every request that they send, copies included, and rely only on a request not applying after its own 500.
 That still holds, and it is stricter than P7.
+
+The expected failure is back as `test_possible_copy_that_is_shed_gets_its_unknown_outcome_after_the_lifetime_of_its_original`, because a narrower promise is no fix. The withdrawn fix above is the attempt that failed.

@@ -137,7 +137,7 @@ impl ChunkedHead {
         Self {
             size_bytes: request.size_bytes,
             expects_continue: request.expects_continue,
-            is_retry: request.is_possible_retry(),
+            is_retry: request.is_possible_retry() || request.is_possible_copy(),
             large_body_error: server.check_request_head(request).err().map(|error| server.audit_error(request, error)),
         }
     }
@@ -235,7 +235,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                         let result = server.check_request_head(&request);
                         result.map_err(|error| Termination::Reject(server.audit_error(&request, error)))?;
                     }
-                    let progress = (request.size_bytes, request.is_possible_retry());
+                    let progress = (request.size_bytes, request.is_possible_retry() || request.is_possible_copy());
                     if request.expects_continue {
                         write_message(&mut self.stream.inner, &mut self.timer, server, CONTINUE_RESPONSE).await?;
                     }

@@ -275,6 +275,21 @@ impl<'a> Request<'a> {
         !self.invocation_id.is_empty() || self.is_possible_retry()
     }
 
+    /// Returns whether a proxy may have sent this request to another node too. Only an invocation id makes the two one
+    /// call.
+    pub fn is_possible_copy(&self) -> bool {
+        self.is_proxied && !self.invocation_id.is_empty()
+    }
+
+    /// Turns the refusal of a mutation into an unknown outcome if another request of its call can apply.
+    pub fn account_for_other_requests(&self, error: ApiError) -> ApiError {
+        let is_possible_copy = self.is_possible_copy();
+        if is_possible_copy && error.kind == ErrorKind::Refused {
+            return error.into_unknown_outcome();
+        }
+        error.account_for_retry(is_possible_copy || self.is_possible_retry())
+    }
+
     /// Returns whether the SDK may have sent an earlier try of the call.
     pub fn is_possible_retry(&self) -> bool {
         self.get_try_number() != 1

@@ -204,7 +204,7 @@ impl<B: Backend> Server<B> {
                 None
             }
             Err(error) => {
-                let error = error.account_for_retry(operation.is_mutation() && request.is_possible_retry());
+                let error = if operation.is_mutation() { request.account_for_other_requests(error) } else { error };
                 response.waits_for_original = error.is_ambiguous_call();
                 response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
                 self.write_error_with_id(&error, request_id, response);
@@ -257,7 +257,8 @@ impl<B: Backend> Server<B> {
             return Ok(());
         }
         let message = "the request was not executed, because the client has closed its sending half of the connection";
-        Err(ApiError::new(ErrorKind::NotSubmitted, message).account_for_retry(!is_read && request.is_possible_retry()))
+        let error = ApiError::new(ErrorKind::NotSubmitted, message);
+        Err(if is_read { error } else { request.account_for_other_requests(error) })
     }
 
     /// Refuses a request if the buffered requests and responses exceed `limit_multiple` times their limit.

@@ -332,6 +332,16 @@ fn test_retry_that_is_not_submitted_frees_its_connection_at_once() {
     }
 }
 
+#[test]
+#[should_panic(expected = "stated limit 267")]
+fn test_possible_copy_that_is_shed_gets_its_unknown_outcome_after_the_lifetime_of_its_original() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let headers = format_sdk_headers("id", 1) + "User-Agent: aws-sdk-cpp/1.11.500\r\n";
+        assert!(measure_unknown_outcome(&fixture, &headers, false).await >= ORIGINAL_LIFETIME, "stated limit 267");
+    });
+}
+
 /// The copy's 500 comes at once, so a conclusive read must wait.
 #[test]
 fn test_original_of_a_shed_copy_does_not_apply_after_its_lifetime() {
