@@ -23,3 +23,15 @@ and once it leads, about half of the cluster's later writes were undone on all r
 
 **That effect is fixed** by [known nodes](../decisions/700-known-nodes.md): a copy that has led alone never accepts the later nodes, and refuses clients once it meets one.
 `test_one_node_copy_that_took_writes_undoes_none_and_refuses_clients` checks it.
+
+## Can a machine that is restored with its memory refuse?
+
+The review of the stated limits proposed to treat two signs as a reboot, after which a node rejoins. Neither was built.
+
+- **A jump of the wall clock against the monotonic one.** A paused or migrated machine shows the same jump, and so does a correction by the time service. While the leader runs, it repairs the restored node, so a rejoin changes nothing.
+  It matters only while the third node is down. The restored node then has the same input as one that was paused while no write arrived, and that one must serve: a rejoin would wait for the down peer or an operator, as in [bug 17](7017-reboot-waits-for-down-peer.md).
+- **A new VM generation id.** That does tell the two apart, but Linux's `vmgenid` driver only reseeds the kernel's random generator. Its event for programs was reverted in Linux 6.9. A counter for programs was added to the `vmclock` device in 2026, and needs the hypervisor's support.
+  No machine with that device was available, so code for it could not have been run. It remains a possible fix for such machines.
+
+**Tests.** They restore a disk together with its restart marker. `test_machine_that_is_restored_with_its_memory_is_repaired_by_a_running_leader` passes.
+`test_machine_that_is_restored_with_its_memory_serves_no_old_value_while_a_peer_is_down` and `test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value` are expected to fail.

@@ -173,6 +173,63 @@ fn test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_tr
     table.assert_values(&mut cluster, 2, 0..1, 1);
 }
 
+/// Returns node 1 and its restart marker to a time before a write that only nodes 0 and 1 have, as the restore of a
+/// virtual machine with its memory does. The nodes in `down_indexes` stop just before.
+fn restore_machine_with_memory(down_indexes: &[usize]) -> (Cluster, Table) {
+    let (mut cluster, table) = create_cluster_with_down_node();
+    cluster.advance_time(SECOND);
+    let snapshot = cluster.disks[1].copy_machine();
+    table.put_items(&mut cluster, 0, 0..1, 2);
+    down_indexes.iter().chain(&[1]).for_each(|&index| cluster.crash_node(index));
+    cluster.disks[1] = snapshot;
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(10 * SECOND);
+    (cluster, table)
+}
+
+#[test]
+fn test_machine_that_is_restored_with_its_memory_is_repaired_by_a_running_leader() {
+    let (mut cluster, table) = restore_machine_with_memory(&[]);
+    table.assert_values(&mut cluster, 1, 0..1, 2);
+    cluster.crash_node(0);
+    cluster.advance_time(10 * SECOND);
+    table.assert_values(&mut cluster, 1, 0..1, 2);
+}
+
+/// Nodes 1 and 2 have the same input as if node 1 had been paused and the write had never been sent.
+#[test]
+#[should_panic(expected = "stated limit 12")]
+fn test_machine_that_is_restored_with_its_memory_serves_no_old_value_while_a_peer_is_down() {
+    let (mut cluster, table) = restore_machine_with_memory(&[0]);
+    let old_result = Ok(ClientResponse::Items([Some(create_item(0, 1))].into_iter().collect()));
+    assert_ne!(read_item(&mut cluster, &table, 1), old_result, "stated limit 12");
+}
+
+#[test]
+#[should_panic(expected = "stated limit 12")]
+fn test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value() {
+    let mut cluster = Cluster::bootstrap_cluster(1, 3, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 0);
+    cluster.advance_time(SECOND);
+    let old_result = read_item(&mut cluster, &table, 0);
+    let backup = cluster.disks[0].create_image();
+    cluster.crash_node(0);
+    cluster.configs[0].join_addresses = (0..3).map(create_address).collect();
+    cluster.start_node(0);
+    (0..2).for_each(|_| cluster.add_node());
+    cluster.wait_for_replication();
+    table.put_items(&mut cluster, 1, 0..1, 1);
+
+    cluster.crash_node(0);
+    cluster.disks[0].restore_image(&backup);
+    cluster.configs[0].join_addresses.clear();
+    cluster.isolate_node(0);
+    cluster.start_node(0);
+    cluster.advance_time(10 * SECOND);
+    assert_ne!(read_item(&mut cluster, &table, 0), old_result, "stated limit 12");
+}
+
 /// A copy from before the growth would serve the old value, because it sees the same as after a reboot.
 #[test]
 fn test_isolated_node_without_join_addresses_serves_no_old_value_from_an_empty_disk() {
