@@ -15,7 +15,7 @@
 | At once, with an unsigned `aws-sdk-invocation-id` after the signed `amz-sdk-invocation-id`, which the later header replaced | A signed id takes precedence. |
 
 A replay record has an id, a date and no result. It is in a log of its own, because a log expires in order: longer-lived records among the retry records would triple the space of [bug 30](7030-retry-records-keep-whole-items.md).
-It is written only if the request was verified, was not encrypted, and has a signed id or a token.
+It was at first written only if the request was verified, was not encrypted, and had a signed id or a token; [bug 127](7127-retry-without-identity.md) has extended that.
 
 - **A plain write's record** has the call's id and the latest date of its tries. A later-dated first attempt of an SDK that can repeat ids is still a new call. Any other late try is stopped too, which narrows [bug 127](7127-retry-without-identity.md).
 - **A transaction's record** has the ledger key and the date, so an expired token can be used again, as in DynamoDB. It stops requests from 60 s after the first, when no attempt of that one can still arrive, and only if the token is unused or gone.

@@ -67,7 +67,7 @@ pub struct CallIdentity {
     pub nonce: u32,
     /// `None` if no other request can have this `id` and `try_number`, because the sender of the call is the node.
     pub signed_at: Option<RequestDate>,
-    /// `None` without a verified signature, or if a replay could pass for another call anyway.
+    /// `None` without a verified signature, or with neither an invocation id nor a token.
     pub replay_window: Option<ReplayWindow>,
     /// The call is one item of a batch, and so bulk work.
     pub is_in_batch: bool,

@@ -125,13 +125,16 @@ impl<'a, B: Backend> Call<'a, B> {
         let generate_nonce = || (self.server.generate_unique_id() as u32).max(UNIQUE_ID_NONCE + 1);
         let nonce =
             if self.request.has_unique_id() { UNIQUE_ID_NONCE } else { *self.nonce.get_or_init(generate_nonce) };
+        let replay_window = self.compute_replay_window().filter(|_| !invocation_id.is_empty());
         CallIdentity {
             is_in_batch: false,
             id,
             try_number: self.request.get_try_number(),
             nonce,
             signed_at: self.request.parse_date(),
-            replay_window: self.compute_replay_window().filter(|_| self.request.has_signed_id()),
+            replay_window: replay_window.map(|window| {
+                if self.request.has_signed_id() { window } else { ReplayWindow { duration_seconds: 0, ..window } }
+            }),
         }
     }
 

@@ -276,9 +276,11 @@ fn test_replay_window_covers_the_validity_of_a_signed_id_without_tls() {
             (&fixture, "amz-sdk-invocation-id", now - skew, Some(900..=900)),
             (&fixture, "amz-sdk-invocation-id", now + skew, Some(1_400..=1_500)),
             (&Fixture::new(config), "amz-sdk-invocation-id", now, Some(0..=0)),
+            (&fixture, "another-header", now, Some(0..=0)),
             (&fixture, "another-header", now, None),
         ] {
-            let added_header = if expected_range.is_none() { "amz-sdk-invocation-id: id\r\n" } else { "" };
+            let has_unsigned_id = id_header == "another-header" && expected_range.is_some();
+            let added_header = if has_unsigned_id { "amz-sdk-invocation-id: id\r\n" } else { "" };
             let window = send_signed_id(fixture, id_header, added_header, time).await.replay_window;
             assert_eq!(window.is_some(), expected_range.is_some());
             assert!(window.zip(expected_range).is_none_or(|(window, range)| range.contains(&window.duration_seconds)));

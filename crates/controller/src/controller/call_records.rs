@@ -133,8 +133,7 @@ impl CatalogRecords<'_> {
 
     /// Keeps the record of `call`, if it has one, for as long as its request or a retry can be replayed.
     pub(super) fn cover_replay_window(&mut self, call: CallIdentity) {
-        let Some(lifetime) = call.replay_window.and_then(|window| window.get_record_lifetime(RETRY_RECORD_LIFETIME))
-        else {
+        let Some(lifetime) = call.replay_window.map(|window| window.get_record_lifetime(RETRY_RECORD_LIFETIME)) else {
             return;
         };
         let count = lifetime.as_secs().div_ceil(RETRY_RECORD_LIFETIME.as_secs()) as u32 - 1;

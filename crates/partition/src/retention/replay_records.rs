@@ -1,5 +1,5 @@
-//! Recognizes a captured request for as long as its signature is valid, which is longer than its retry record or its
-//! token lasts. These records have no result and a log of their own, so they keep no item on the disk.
+//! Recognizes a late retry, and a captured request for as long as its signature is valid, which is longer than its retry
+//! record or its token lasts. These records have no result and a log of their own, so they keep no item on the disk.
 //!
 //! A retry can be captured without reaching any node. So the record of an executed request also covers every date at
 //! which its retry record or token would have answered a retry, and lasts until a signature of that date has expired.
@@ -18,7 +18,7 @@ pub(super) const TYPICAL_LIFETIME: Duration = Duration::from_secs(1_240);
 /// The attempts of one request, and the repetitions of its token within one second, all arrive within this time.
 const MIN_TRANSACTION_REPLAY_AGE: Duration = Duration::from_secs(60);
 
-/// The latest date of the requests of a plain write's call that can have been captured.
+/// The latest date of the requests of a plain write's call.
 #[derive(Clone, Copy)]
 pub(crate) struct RecordedDate {
     date: Option<RequestDate>,
@@ -80,9 +80,8 @@ impl RetentionLog {
     }
 }
 
-/// Returns `None` if the request cannot have been captured.
-fn compute_lifetime_seconds(window: ReplayWindow, retry_period: Duration) -> Option<u32> {
-    Some(window.get_record_lifetime(retry_period)?.as_secs() as u32)
+fn compute_lifetime_seconds(window: ReplayWindow, retry_period: Duration) -> u32 {
+    window.get_record_lifetime(retry_period).as_secs() as u32
 }
 
 impl RetainedRecords {
@@ -105,9 +104,8 @@ impl RetainedRecords {
         key: &[u8],
         is_range_leaf: bool,
     ) {
-        if let Some(window) = call.replay_window.filter(|window| Some(window.date) > recorded_date)
-            && let Some(lifetime_seconds) = compute_lifetime_seconds(window, retry_period)
-        {
+        if let Some(window) = call.replay_window.filter(|window| Some(window.date) > recorded_date) {
+            let lifetime_seconds = compute_lifetime_seconds(window, retry_period);
             let key_suffix = if is_range_leaf { extract_key_suffix(key) } else { Key::EMPTY };
             let content = Retained::Replay { date: window.date, lifetime_seconds, key_suffix };
             let mut writer = self.replays.open_replay_writer(store, elapsed_ms, lifetime_seconds, key);
@@ -130,7 +128,9 @@ impl RetainedRecords {
             let age_ms = (elapsed_ms + u64::from(lifetime_seconds) * 1_000).saturating_sub(header.expiry_ms);
             return Duration::from_millis(age_ms) >= MIN_TRANSACTION_REPLAY_AGE;
         }
-        if let Some(lifetime_seconds) = compute_lifetime_seconds(window, Duration::ZERO) {
+        // A retry has another date, so this record stops only a captured request.
+        if window.duration_seconds > 0 {
+            let lifetime_seconds = compute_lifetime_seconds(window, Duration::ZERO);
             let content = Retained::Replay { date: window.date, lifetime_seconds, key_suffix: Key::EMPTY };
             self.replays
                 .open_replay_writer(store, elapsed_ms, lifetime_seconds, ledger_key)
@@ -154,7 +154,7 @@ impl RetainedRecords {
         })
     }
 
-    /// Notes the request of `call` under `id`, if it can have been captured.
+    /// Notes the request of `call` under `id`, if it has a window.
     pub(super) fn record_token_request(
         &mut self,
         store: &mut dyn GroupStore,
@@ -163,9 +163,8 @@ impl RetainedRecords {
         call: CallIdentity,
         ledger_key: &[u8],
     ) {
-        if let Some(window) = call.replay_window
-            && let Some(lifetime_seconds) = compute_lifetime_seconds(window, self.tokens.get_retry_period())
-        {
+        if let Some(window) = call.replay_window {
+            let lifetime_seconds = compute_lifetime_seconds(window, self.tokens.get_retry_period());
             let request = TokenRequest { date: window.date, call_hash: call.id as u32, lifetime_seconds };
             self.replays.write_token_request(store, elapsed_ms, id, request, ledger_key);
         }

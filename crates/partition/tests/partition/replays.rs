@@ -7,6 +7,7 @@ use std::time::Duration;
 
 const DATE: RequestDate = 1_800_000_000;
 const WINDOW: ReplayWindow = ReplayWindow { date: DATE, duration_seconds: 900, can_be_new_call: true };
+const ENCRYPTED_WINDOW: ReplayWindow = ReplayWindow { duration_seconds: 0, ..WINDOW };
 
 fn create_call(id: u128, window: ReplayWindow) -> CallIdentity {
     CallIdentity { replay_window: Some(window), ..CallIdentity::new(id, 1) }
@@ -196,9 +197,46 @@ fn test_token_of_a_canceled_transaction_is_usable_by_a_later_request() {
 }
 
 #[test]
-fn test_replay_records_are_small_and_expire_and_an_encrypted_request_has_none() {
+fn test_late_retry_of_an_encrypted_write_is_not_executed() {
+    for delay_seconds in [400, 1_200] {
+        let mut cluster = create_cluster();
+        assert!(send_increment(&mut cluster, create_call(1, ENCRYPTED_WINDOW)));
+        (0..delay_seconds / 20).for_each(|_| cluster.advance_time(Duration::from_secs(20)));
+        let window = ReplayWindow { date: DATE + delay_seconds, can_be_new_call: false, ..ENCRYPTED_WINDOW };
+        let retry = CallIdentity { try_number: 2, ..create_call(1, window) };
+        assert!(!send_increment(&mut cluster, retry), "delay_seconds={delay_seconds}");
+        assert!(send_increment(&mut cluster, CallIdentity { id: 2, ..retry }), "the retry of a lost try is refused");
+    }
+}
+
+#[test]
+fn test_late_retry_of_an_encrypted_transaction_does_not_commit_and_a_new_call_does() {
+    let mut cluster = Cluster::new();
+    let mut send_call = |delay_seconds, id, window| {
+        (0..delay_seconds / 100).for_each(|_| cluster.advance_time(Duration::from_secs(100)));
+        request_token(&mut cluster, create_call(id, window), Cluster::commit_key)
+    };
+    assert!(matches!(send_call(0, 1, ENCRYPTED_WINDOW), Vote::Yes(_)));
+    let late_window = ReplayWindow { date: DATE + 1_200, can_be_new_call: false, ..ENCRYPTED_WINDOW };
+    assert_eq!(send_call(1_200, 1, late_window), Vote::AmbiguousCall);
+    assert!(matches!(send_call(0, 2, late_window), Vote::Yes(_)));
+}
+
+#[test]
+#[should_panic(expected = "stated limit 127")]
+fn test_retry_that_is_half_an_hour_late_is_not_executed() {
+    let mut cluster = create_cluster();
+    assert!(send_increment(&mut cluster, create_call(1, ENCRYPTED_WINDOW)));
+    (0..18).for_each(|_| cluster.advance_time(Duration::from_secs(100)));
+    let window = ReplayWindow { date: DATE + 1_800, can_be_new_call: false, ..ENCRYPTED_WINDOW };
+    send_increment(&mut cluster, CallIdentity { try_number: 2, ..create_call(1, window) });
+    assert_eq!(cluster.read_item(&create_key("player", 1)), Some(create_item(1)), "stated limit 127");
+}
+
+#[test]
+fn test_replay_records_are_small_and_expire() {
     const WRITE_COUNT: usize = 10_000;
-    for (duration_seconds, expected_range) in [(900, 30..56), (0, 0..1)] {
+    for (duration_seconds, expected_range) in [(900, 30..56), (0, 30..56)] {
         let mut cluster = create_cluster();
         for id in 0..WRITE_COUNT {
             assert!(send_increment(&mut cluster, create_call(id as u128, ReplayWindow { duration_seconds, ..WINDOW })));
