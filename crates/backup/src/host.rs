@@ -1,7 +1,8 @@
 //! What this crate needs from the node that it runs in.
 
 use bytes::Bytes;
-use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, Location, NodeId, PeerAddress};
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, Location, NodeId, PeerAddress, PeerClockBounds};
+use futures_util::{Stream, TryStreamExt, future::ready};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -37,13 +38,24 @@ pub struct ObjectInfo {
     pub size_bytes: u64,
 }
 
-/// The result of [`Archive::list_entries_after`].
+/// The present state of an object.
+#[derive(Debug, PartialEq, Eq)]
+pub struct ObjectVersion {
+    /// The size of the content.
+    pub size_bytes: u64,
+    /// It changes with the content. Only the values that one node has read are comparable.
+    pub revision: String,
+}
+
+/// A listing, or one page of it.
 #[derive(Debug, Default)]
 pub struct ArchiveEntries {
     /// What can be read.
     pub objects: Vec<ObjectInfo>,
     /// Invalid S3 keys, file names that are not UTF-8, links without a target, and special files.
     pub skipped_names: Vec<String>,
+    /// The names of `objects` ascend, and those of all later pages are greater.
+    pub is_sorted: bool,
 }
 
 /// An opened [`Location`]. An error names its object, and a missing object is a [`BackupError::Permanent`].
@@ -71,7 +83,25 @@ pub trait Archive {
         directory: &str,
         after: &str,
         is_needed_directory: fn(&str) -> bool,
-    ) -> impl Future<Output = Result<ArchiveEntries>>;
+    ) -> impl Future<Output = Result<ArchiveEntries>> {
+        let append_page = |mut entries: ArchiveEntries, page: ArchiveEntries| {
+            entries.objects.extend(page.objects);
+            entries.skipped_names.extend(page.skipped_names);
+            ready(Ok(entries))
+        };
+        self.list_pages_after(directory, after, is_needed_directory).try_fold(ArchiveEntries::default(), append_page)
+    }
+
+    /// Like [`Self::list_entries_after`], in pages of bounded size. Listed objects can be deleted between two pages.
+    fn list_pages_after(
+        &self,
+        directory: &str,
+        after: &str,
+        is_needed_directory: fn(&str) -> bool,
+    ) -> impl Stream<Item = Result<ArchiveEntries>>;
+
+    /// Returns the state of the object `name`, without a listing.
+    fn describe_object(&self, name: &str) -> impl Future<Output = Result<ObjectVersion>>;
 
     /// Deletes an object if it exists.
     fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;
@@ -108,6 +138,8 @@ impl BackupConfig {
 pub struct ClockReadings {
     /// The Unix seconds of up to two other machines. It is empty in a cluster of one machine.
     pub other_seconds: Vec<u64>,
+    /// The same clocks, as precisely as they are known.
+    pub other_bounds: Vec<PeerClockBounds>,
     /// This machine's clock follows a time service, or the operator trusts it.
     pub is_own_clock_synchronized: bool,
 }
@@ -142,6 +174,9 @@ pub trait Host {
 
     /// Returns a value that identifies the cluster key, and may be published.
     fn get_key_fingerprint(&self) -> u64;
+
+    /// Returns whether the node may send the messages of the format `version`.
+    fn is_format_version_active(&self, version: u32) -> bool;
 
     /// Returns the node's copy of the cluster map.
     fn get_map(&self) -> Arc<ClusterMap>;

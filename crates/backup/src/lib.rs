@@ -23,7 +23,9 @@ pub use commands::{Request, Response, execute_request};
 pub use coordinator::run_node;
 pub use coppicedb_protocol::{Location, S3Access};
 pub use format::evidence::TimeBounds;
-pub use host::{Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, ObjectInfo, Result};
+pub use host::{
+    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, ObjectInfo, ObjectVersion, Result,
+};
 pub use jobs::commands::JobStatus;
 pub use jobs::import::{CsvOptions, ImportFormat};
 pub use jobs::loading::NewTable;

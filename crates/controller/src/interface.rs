@@ -20,6 +20,8 @@ pub struct AgentConfig {
     pub cluster_settings: ClusterSettings,
     /// Reads the wall clock, which only time to live depends on.
     pub read_unix_seconds: fn() -> u64,
+    /// Reads the same clock at its full resolution, for the bounds of restore points.
+    pub read_unix_time: fn() -> std::time::Duration,
     /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
     pub read_clock_error: fn() -> Option<std::time::Duration>,
     /// Returns the latest Unix time that the wall clock may confirm for time to live, as after a jump across a restart.

@@ -217,7 +217,7 @@ pub(crate) enum Query {
     StartChecksums(Vec<GroupId>),
     /// Answered by `Removed` once the removal is durable.
     Remove(Vec<NodeId>),
-    /// Answered by `Clock`.
+    /// Answered by `Clock` or `PreciseClock`.
     ReadClock,
     /// Declares the disk current, if the receiver is still the process with this nonce. Answered by `Description`.
     TrustDisk { process_nonce: u64 },
@@ -248,6 +248,12 @@ pub(crate) enum Answer {
         description: NodeDescription,
         /// The groups that can be recovered from the node's replicas although those have lost keys.
         recoverable_group_ids: Vec<GroupId>,
+    },
+    /// Replaces `Clock` since format version 10. `unix_time` has the full resolution, steps included.
+    PreciseClock {
+        machine: String,
+        reading: crate::agent::ClockReading,
+        unix_time: std::time::Duration,
     },
 }
 

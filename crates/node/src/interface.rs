@@ -54,6 +54,8 @@ pub struct NodeConfig {
     pub budget: Option<Budget>,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,
+    /// Reads the same clock at its full resolution, for the bounds of restore points.
+    pub read_unix_time: fn() -> Duration,
     /// Returns the maximum error of the wall clock, or `None` if no time service has synchronized it.
     pub read_clock_error: fn() -> Option<Duration>,
     /// Returns the latest Unix time that the wall clock may confirm for time to live, as after a jump across a restart.
@@ -81,6 +83,7 @@ impl NodeConfig {
             batching: BatchingConfig::default(),
             budget: None,
             read_unix_seconds: || 0,
+            read_unix_time: Duration::default,
             read_clock_error: || Some(Duration::ZERO),
             read_max_confirmed_seconds: || u64::MAX,
             peer_address,

@@ -126,6 +126,7 @@ impl Node {
             join_addresses: config.join_addresses,
             cluster_settings: config.settings,
             read_unix_seconds: config.read_unix_seconds,
+            read_unix_time: config.read_unix_time,
             read_clock_error: config.read_clock_error,
             read_max_confirmed_seconds: config.read_max_confirmed_seconds,
         };

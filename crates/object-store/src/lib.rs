@@ -6,8 +6,8 @@ mod listing;
 
 use bucket::{has_valid_address, open_bucket};
 use bytes::Bytes;
-use coppicedb_backup::{Archive, ArchiveEntries, BackupError, Location, Result, S3Access};
-use futures_util::TryStreamExt;
+use coppicedb_backup::{Archive, ArchiveEntries, BackupError, Location, ObjectVersion, Result, S3Access};
+use futures_util::{Stream, TryStreamExt, stream};
 use listing::{Listing, ListingRoot, check_file_result};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -198,23 +198,44 @@ impl Archive for ObjectArchive {
         Ok(content.into())
     }
 
-    async fn list_entries_after(
+    fn list_pages_after(
         &self,
         directory: &str,
         after: &str,
         is_needed_directory: fn(&str) -> bool,
-    ) -> Result<ArchiveEntries> {
-        let mut entries = ArchiveEntries::default();
-        let mut remainder = Some(Listing::new(self.listing_root.clone(), directory, after, is_needed_directory));
-        while let Some(listing) = remainder {
-            let (objects, skipped_names);
-            ((objects, remainder), skipped_names) =
+    ) -> impl Stream<Item = Result<ArchiveEntries>> {
+        let listing = Listing::new(self.listing_root.clone(), directory, after, is_needed_directory);
+        stream::try_unfold(Some(listing), move |remainder: Option<Listing>| async move {
+            let Some(listing) = remainder else { return Ok(None) };
+            let ((mut objects, remainder), skipped_names) =
                 self.run_request(directory, self.request_timeout, |_, _| listing.read_page()).await?;
-            // Some S3-compatible servers ignore the offset.
-            entries.objects.extend(objects.into_iter().filter(|object| object.name.as_str() > after));
-            entries.skipped_names.extend(skipped_names);
+            // Some S3-compatible servers ignore the offset, or do not sort.
+            objects.retain(|object| object.name.as_str() > after);
+            let is_sorted = matches!(self.listing_root, ListingRoot::Bucket { .. })
+                && objects.is_sorted_by(|left, right| left.name < right.name);
+            Ok(Some((ArchiveEntries { objects, skipped_names, is_sorted }, remainder)))
+        })
+    }
+
+    async fn describe_object(&self, name: &str) -> Result<ObjectVersion> {
+        // The library opens a file, which blocks if it is a FIFO.
+        if let ListingRoot::Directory(root_path) = &self.listing_root {
+            let (file_path, file_name) = (root_path.join(name), name.to_owned());
+            let read_metadata = move || check_file_result(&file_name, std::fs::metadata(file_path));
+            let request =
+                async |_, _| tokio::task::spawn_blocking(read_metadata).await.expect("a panic ends the process");
+            let metadata = self.run_request(name, self.request_timeout, request).await?;
+            let create_error = || BackupError::Permanent(format!("{} has no file {name}", self.location.url));
+            let metadata = metadata.filter(|metadata| metadata.is_file()).ok_or_else(create_error)?;
+            return Ok(ObjectVersion {
+                size_bytes: metadata.len(),
+                revision: format!("{:?}", metadata.modified().ok()),
+            });
         }
-        Ok(entries)
+        let metadata =
+            self.run_request(name, self.request_timeout, async |store, path| store.head(&path).await).await?;
+        let revision = metadata.e_tag.unwrap_or_else(|| metadata.last_modified.to_string());
+        Ok(ObjectVersion { size_bytes: metadata.size, revision })
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
@@ -407,6 +428,53 @@ mod tests {
         }
         let entries = RUNTIME.block_on(archive.list_entries_after("a", "", |_| true)).unwrap();
         assert_eq!(entries.skipped_names, foreign_names[1..]);
+    }
+
+    #[test]
+    fn test_only_ascending_pages_of_a_bucket_count_as_sorted() {
+        let read_flags = |archive: ObjectArchive| {
+            let pages = archive.list_pages_after("a", "", |_| true).map_ok(|page| page.is_sorted);
+            RUNTIME.block_on(pages.try_collect::<Vec<_>>()).unwrap()
+        };
+        for (keys, is_sorted) in [(["root/a/1-x", "root/a/2-x"], true), (["root/a/2-x", "root/a/1-x"], false)] {
+            let archive = open_mock_bucket(REQUEST_TIMEOUT, move |request_line, mut stream| {
+                let body = format_listing_page(request_line, &keys.map(String::from));
+                write!(stream.get_mut(), "{HEADERS}Connection: close\r\n\r\n{body}").unwrap();
+            });
+            assert_eq!(read_flags(archive), [is_sorted], "keys={keys:?}");
+        }
+        let (_directory, archive) = open_temporary_archive();
+        assert_eq!(read_flags(archive), [false]);
+    }
+
+    #[test]
+    fn test_object_is_described_without_a_listing() {
+        let bucket = open_mock_bucket(REQUEST_TIMEOUT, |request_line, mut stream| {
+            let is_found = request_line.starts_with("HEAD /bucket/root/a.csv ");
+            let headers = if is_found { HEADERS } else { "HTTP/1.1 404 Not Found\r\n" };
+            write!(stream.get_mut(), "{headers}Content-Length: 2\r\nConnection: close\r\n\r\n").unwrap();
+        });
+        let (directory, archive) = open_temporary_archive();
+        fs::write(directory.path().join("a.csv"), "id").unwrap();
+        fs::create_dir(directory.path().join("directory.csv")).unwrap();
+        for archive in [bucket, archive] {
+            assert_eq!(RUNTIME.block_on(archive.describe_object("a.csv")).unwrap().size_bytes, 2);
+            for name in ["missing.csv", "directory.csv"] {
+                let error = RUNTIME.block_on(archive.describe_object(name)).unwrap_err();
+                assert!(matches!(&error, BackupError::Permanent(text) if text.contains(name)), "error={error:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn test_version_of_a_file_changes_with_its_modification_time() {
+        let (directory, archive) = open_temporary_archive();
+        let file = fs::File::create(directory.path().join("a.csv")).unwrap();
+        let describe_file = || RUNTIME.block_on(archive.describe_object("a.csv")).unwrap();
+        let version = describe_file();
+        assert_eq!(describe_file(), version);
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert_ne!(describe_file(), version);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The settings of a table, which the catalog and the manifests of backups store.
 
 use crate::{IndexRecord, SplitLimits, StreamChange, StreamSettings};
+use coppicedb_model::TableId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::BTreeMap;
 
@@ -141,6 +142,7 @@ impl TableSettings {
                     is_spreading: true,
                 });
             }
+            TableChange::RequireTags(..) => {}
             TableChange::RequireProvisionedMode if self.provisioned_throughput.is_some() => {}
             TableChange::RequireProvisionedMode => {
                 return Err("ProvisionedThroughput for a PAY_PER_REQUEST table needs BillingMode=PROVISIONED".into());
@@ -181,9 +183,18 @@ pub enum TableChange {
     RebuildIndexes(Option<String>),
     /// Changes `stream`.
     ChangeStream(StreamChange),
+    /// Makes the whole update find no table, unless it has this id and these values of tags. `None` is an absent tag.
+    /// Since format version 10.
+    RequireTags(TableId, BTreeMap<String, Option<String>>),
 }
 
 impl TableChange {
+    /// Returns false if the change is a condition that the table `table_id` with `settings` does not meet.
+    pub fn matches_table(&self, table_id: TableId, settings: &TableSettings) -> bool {
+        let Self::RequireTags(expected_id, tags) = self else { return true };
+        *expected_id == table_id && tags.iter().all(|(key, value)| settings.tags.get(key) == value.as_ref())
+    }
+
     /// Returns the index that the change needs, unless `settings` has it.
     pub fn find_missing_index(&self, settings: &TableSettings) -> Option<&str> {
         let (name, can_be_local) = match self {

@@ -5,8 +5,7 @@
 
 use crate::archiving::backup_state::Backup;
 use crate::archiving::lease_expiry::LeaseCounts;
-use crate::format::listing::delete_objects;
-use crate::format::manifest::parse_name_numbers;
+use crate::format::listing::delete_objects_before;
 use crate::{Host, Result};
 use coppicedb_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -81,9 +80,8 @@ impl Backup {
         if first_number <= self.first_stored_number {
             return Ok((self.first_stored_number, lease_counts));
         }
-        let is_expired = |name: &str| parse_name_numbers(name).next().is_some_and(|number| number < first_number);
         for directory in self.get_names(first_number).list_directories() {
-            delete_objects(&archive, &directory, is_expired).await?;
+            delete_objects_before(&archive, &directory, first_number).await?;
         }
         Ok((first_number, lease_counts))
     }

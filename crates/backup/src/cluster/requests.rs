@@ -128,10 +128,13 @@ pub(crate) async fn delete_table(host: &impl Host, name: &str) -> Result<()> {
 }
 
 pub(crate) async fn change_table(host: &impl Host, name: &str, change: TableChange) -> Result<()> {
-    let changes = vec![change];
-    call_catalog(host, |call| CatalogRequest::Update { name: name.into(), changes: changes.clone(), call })
-        .await
-        .map(drop)
+    try_change_table(host, name, vec![change]).await.map(drop)
+}
+
+/// Applies all of `changes` or none. Returns false if the table does not exist, is being deleted, or fails a condition.
+pub(crate) async fn try_change_table(host: &impl Host, name: &str, changes: Vec<TableChange>) -> Result<bool> {
+    let create_request = |call| CatalogRequest::Update { name: name.into(), changes: changes.clone(), call };
+    Ok(matches!(call_catalog(host, create_request).await?, CatalogResponse::Table(_)))
 }
 
 /// Returns a map with every change of the catalog that was acknowledged before the call.

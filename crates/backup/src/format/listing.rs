@@ -5,10 +5,11 @@
 
 use crate::format::block::REQUEST_CONCURRENCY;
 use crate::format::manifest::{
-    DATA_DIRECTORY, LEASE_DIRECTORY, MANIFEST_DIRECTORY, MARKER_DIRECTORY, TEMPORARY_DIRECTORY,
+    DATA_DIRECTORY, LEASE_DIRECTORY, MANIFEST_DIRECTORY, MARKER_DIRECTORY, TEMPORARY_DIRECTORY, parse_name_numbers,
 };
 use crate::{Archive, ObjectInfo, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use std::pin::pin;
 
 fn is_decimal(field: &str, min_length: usize) -> bool {
     field.parse::<u64>().is_ok_and(|value| format!("{value:0min_length$}") == field)
@@ -68,8 +69,34 @@ pub(crate) async fn delete_objects(
     directory: &str,
     is_selected: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    let objects = archive.list_objects_after(directory, "", is_backup_name).await?;
-    let is_deleted = |name: &str| is_own_object(name) && is_selected(name);
-    let names = objects.iter().map(|object| object.name.as_str()).filter(|name| is_deleted(strip_upload_suffix(name)));
-    stream::iter(names).map(|name| archive.delete_object(name)).buffered(REQUEST_CONCURRENCY).try_collect().await
+    delete_listed_objects(archive, directory, is_selected, false).await
+}
+
+/// Like [`delete_objects`], for those of one history's `directory` whose manifest number is below `end_number`.
+pub(crate) async fn delete_objects_before(archive: &impl Archive, directory: &str, end_number: u64) -> Result<()> {
+    let is_selected = |name: &str| parse_name_numbers(name).next().is_some_and(|number| number < end_number);
+    delete_listed_objects(archive, directory, is_selected, true).await
+}
+
+/// Holds one page in memory. With `selects_prefix`, the selected names precede all others, so a sorted listing ends at the
+/// first other one.
+async fn delete_listed_objects(
+    archive: &impl Archive,
+    directory: &str,
+    is_selected: impl Fn(&str) -> bool,
+    selects_prefix: bool,
+) -> Result<()> {
+    let mut pages = pin!(archive.list_pages_after(directory, "", is_backup_name));
+    while let Some(page) = pages.try_next().await? {
+        let names = page.objects.iter().map(|object| object.name.as_str());
+        let (selected_names, other_names): (Vec<_>, Vec<_>) = names
+            .filter(|name| is_own_object(strip_upload_suffix(name)))
+            .partition(|name| is_selected(strip_upload_suffix(name)));
+        let deletions = stream::iter(selected_names).map(|name| archive.delete_object(name));
+        deletions.buffered(REQUEST_CONCURRENCY).try_collect::<()>().await?;
+        if selects_prefix && page.is_sorted && !other_names.is_empty() {
+            break;
+        }
+    }
+    Ok(())
 }

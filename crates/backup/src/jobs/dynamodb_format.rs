@@ -142,8 +142,9 @@ pub(crate) async fn write_manifests(
     });
     let archive = host.open_archive(destination)?;
     let objects = archive.list_objects_after(directory, "", is_export_directory).await?;
+    let (objects, prefix) = (index_objects(&objects), format!("{directory}/"));
     for file in &files {
-        file.find_object(&index_objects(&objects), &format!("{directory}/"))?;
+        file.find_object(&objects, &prefix)?;
     }
     for (name, content) in [(FILE_LIST_NAME, file_list), (SUMMARY_NAME, summary.to_string())] {
         let checksum_name = format!("{directory}/{}", name.replace(".json", ".checksum"));

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 /// An error names this many histories, the latest ones.
 const MAX_LISTED_COUNT: usize = 10;
 
-fn parse_history_id(manifest_name: &str) -> &str {
+pub(crate) fn parse_history_id(manifest_name: &str) -> &str {
     manifest_name.split('/').nth(1).unwrap_or_default()
 }
 

@@ -1,7 +1,7 @@
 //! The coordinator of a restore, an import, an export or a salvage. A cluster runs one job of each [`JobSlot`] at a time,
 //! and the next coordinator starts an interrupted one again.
 //!
-//! Invariant: a restored token exists only if its tables will be published, and they are published only once every token
+//! Invariant: a restored token exists only if the job's tables will be published, and they are published only once every token
 //! is loaded or has expired. A repeated transaction needs both the names and the token.
 
 use crate::archiving::backup_state::load_backup;
@@ -183,6 +183,10 @@ impl JobKind {
                     let key_schema = table.key_schema.clone();
                     let mut settings = table.settings.clone();
                     settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
+                    // A table of some hash keys is temporary and small.
+                    if !scope.hash_keys.is_empty() {
+                        (settings.is_deletion_protected, settings.warm_throughput) = (false, None);
+                    }
                     (table.id, NewTable { name: format!("{}{table_suffix}", table.name), key_schema, settings })
                 });
                 tables.collect()
@@ -204,7 +208,9 @@ impl JobKind {
                 }
                 let sinks = table_ids.iter().map(|(&archived_id, &id)| (archived_id, Sink::Table(id))).collect();
                 let merges = point.plan_merges(host, &ranges, &sinks, progress).await?;
-                let count_merges = |id| merges.iter().filter(|merge| merge.get_table_id() == id).count();
+                let mut merge_counts = BTreeMap::new();
+                merges.iter().for_each(|merge| *merge_counts.entry(merge.get_table_id()).or_default() += 1);
+                let count_merges = |id| merge_counts.get(&id).copied().unwrap_or_default();
                 spread_tables(host, table_ids.into_iter().map(|(archived_id, id)| (id, count_merges(archived_id))))
                     .await;
                 progress.run_merges(host, &point.source, interleave_merges(host, merges)).await.map(drop)
@@ -302,10 +308,10 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         state.value.is_committed = true;
         state.save(host).await?;
     }
-    // A token stands for the tables of the original names, all of them.
+    // A token stands for the tables of the original names.
     let token_result = match kind {
         JobKind::Restore { point, table_suffix, scope, .. }
-            if table_suffix.is_empty() && scope.has_all_tables() && state.value.status.omitted_tables.is_empty() =>
+            if table_suffix.is_empty() && (scope.has_all_tables() || !point.is_from_own_history(host).await?) =>
         {
             let load_tokens = async |progress: &Progress| {
                 retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase).await).await

@@ -3,6 +3,7 @@
 pub(crate) mod cleanup;
 pub(crate) mod commands;
 pub(crate) mod dynamodb_format;
+mod expired_manifests;
 mod histories;
 pub(crate) mod import;
 pub(crate) mod indexes;

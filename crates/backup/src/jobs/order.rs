@@ -15,7 +15,7 @@ use coppicedb_model::{KeyRange, TableId};
 use coppicedb_protocol::{TableRecord, Timestamp};
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
-/// The bounds of two points can be from two machines, each of whose clocks is confirmed to about a second.
+/// The bounds of two points can be from two machines, and release 0.2.0 confirmed a clock only to about a second.
 const BOUND_MARGIN_MS: u64 = 2_000;
 /// A search for a reference, or for the writes up to one, gives up after this many manifests.
 const MAX_MANIFEST_COUNT: usize = 32;

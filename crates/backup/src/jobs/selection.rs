@@ -3,6 +3,7 @@
 use crate::format::evidence::{ClockStatus, describe_dispute};
 use crate::format::listing::list_own_objects;
 use crate::format::manifest::{MANIFEST_DIRECTORY, Manifest, RestorePoint, parse_name_numbers};
+use crate::jobs::expired_manifests::find_expired_manifests;
 use crate::jobs::nearest_times::{Candidate, Requirement, find_nearest_times, is_ambiguous};
 use crate::{Archive, BackupError, Result, format_unix_time};
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,7 @@ pub struct RestoreDiagnostics {
     pub uncertainties: Vec<String>,
 }
 
-/// The first and the last second of each manifest that has points, by its name.
+/// The first and the last second of each manifest that has unexpired points, by its name.
 pub(crate) type ManifestSeconds = BTreeMap<String, (u64, u64)>;
 
 /// A point with its manifest.
@@ -55,10 +56,14 @@ pub(crate) struct Selection {
 }
 
 pub(crate) async fn list_manifest_seconds(archive: &impl Archive) -> Result<ManifestSeconds> {
+    let objects = list_own_objects(archive, MANIFEST_DIRECTORY, "").await?;
+    let mut names = Vec::from_iter(objects.into_iter().map(|object| object.name));
+    names.sort_unstable();
+    let expired_names = find_expired_manifests(archive, &names).await?;
     let mut manifests = ManifestSeconds::new();
-    for object in list_own_objects(archive, MANIFEST_DIRECTORY, "").await? {
-        if let [_, first, last] = parse_name_numbers(&object.name).take(3).collect::<Vec<_>>()[..] {
-            manifests.insert(object.name, (first, last));
+    for name in names.into_iter().filter(|name| !expired_names.contains(name)) {
+        if let [_, first, last] = parse_name_numbers(&name).take(3).collect::<Vec<_>>()[..] {
+            manifests.insert(name, (first, last));
         }
     }
     Ok(manifests)

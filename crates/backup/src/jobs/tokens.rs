@@ -4,10 +4,12 @@
 //! Invariant: a token's age counts from a point that follows its record in real time. During a partition, a group's clock
 //! can be behind the points, so only an exchange of clocks shows that.
 
+use crate::archiving::backup_state::load_backup;
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
 use crate::cluster::requests::create_response_error;
 use crate::format::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
 use crate::format::manifest::{ChainLink, RestorePoint, read_manifest_chain};
+use crate::jobs::histories::parse_history_id;
 use crate::jobs::job::Progress;
 use crate::jobs::loading::{select_chunk_bytes, send_load};
 use crate::jobs::replay::ArchivedPoint;
@@ -134,6 +136,15 @@ impl RestoreTokensTask {
 }
 
 impl ArchivedPoint {
+    /// Returns whether this cluster has archived the point, and so has its tokens or has let them expire. To load them again
+    /// would refuse the other tables' transactions that reuse an expired one.
+    pub(crate) async fn is_from_own_history(&self, host: &impl Host) -> Result<bool> {
+        Ok(load_backup(host).await?.is_some_and(|backup| {
+            backup.name == parse_history_id(&self.manifest_name)
+                && backup.latest_point.is_some_and(|latest| self.point.timestamp <= latest.timestamp)
+        }))
+    }
+
     /// Loads the tokens that were unexpired at this point.
     pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress, phase: &str) -> Result<()> {
         let timestamp = self.point.timestamp;

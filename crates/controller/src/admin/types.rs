@@ -566,6 +566,9 @@ pub struct AgreedTime {
     /// What the other machines' wall clocks show, steps included. It is for the node's own use.
     #[serde(skip)]
     pub other_readings: Vec<u64>,
+    /// The same clocks, as precisely as they are known.
+    #[serde(skip)]
+    pub other_bounds: Vec<coppicedb_protocol::PeerClockBounds>,
     /// Like `unix_seconds`, from synchronized clocks only. Nothing expires while it is `None`.
     #[serde(skip)]
     pub expiry_unix_seconds: Option<u64>,

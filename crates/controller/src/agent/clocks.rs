@@ -9,13 +9,16 @@ use super::Agent;
 use super::tasks::Target;
 use crate::messages::{Answer, Query};
 use crate::{AdminError, AgreedTime};
-use coppicedb_protocol::{MonotonicTime, NodeState};
+use coppicedb_protocol::{MonotonicTime, NodeState, PeerClockBounds};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The median of three clocks is right although one is ahead or behind.
 const OTHER_MACHINE_COUNT: usize = 2;
+
+/// The version from which a node answers with [`Answer::PreciseClock`].
+const PRECISE_CLOCK_FORMAT_VERSION: u32 = 10;
 
 /// Two clocks that are ahead look like one that is behind, so the result is at most this far ahead of every reading.
 const MAX_LEAD_SECONDS: u64 = 600;
@@ -94,8 +97,27 @@ impl ClockReading {
     }
 }
 
+/// Another machine's answer.
+pub(super) struct PeerReading {
+    pub reading: ClockReading,
+    /// `None` if the answer has only whole seconds.
+    pub unix_time: Option<Duration>,
+    pub received_at: MonotonicTime,
+}
+
+impl PeerReading {
+    /// The query ends at `now`, which is long after this answer if another machine is silent.
+    fn compute_bounds(&self, now: MonotonicTime) -> PeerClockBounds {
+        let second = Duration::from_secs(self.reading.unfiltered_seconds);
+        PeerClockBounds {
+            max_start_time: self.unix_time.unwrap_or(second + Duration::from_secs(1)),
+            min_end_time: self.unix_time.unwrap_or(second) + (now - self.received_at),
+        }
+    }
+}
+
 /// By machine.
-pub(super) type ClockReadings = BTreeMap<String, ClockReading>;
+pub(super) type ClockReadings = BTreeMap<String, PeerReading>;
 
 /// Returns the latest time that `min_count` of `times` have reached.
 fn find_reached_time(mut times: Vec<u64>, min_count: usize) -> Option<u64> {
@@ -118,7 +140,11 @@ impl Agent {
     }
 
     pub(super) fn read_clock(&mut self, now: MonotonicTime) -> Answer {
-        Answer::Clock { machine: self.config.node.machine.clone(), reading: self.take_clock_reading(now) }
+        let (machine, reading) = (self.config.node.machine.clone(), self.take_clock_reading(now));
+        if self.format_version < PRECISE_CLOCK_FORMAT_VERSION {
+            return Answer::Clock { machine, reading };
+        }
+        Answer::PreciseClock { machine, reading, unix_time: (self.config.read_unix_time)() }
     }
 
     /// Prefers this node's successors, to which its pings keep connections open.
@@ -138,6 +164,8 @@ impl Agent {
         let own_reading = self.take_clock_reading(now);
         let own_machine = &self.config.node.machine;
         readings.remove(own_machine);
+        let other_bounds = readings.values().map(|peer| peer.compute_bounds(now)).collect();
+        let mut readings = BTreeMap::from_iter(readings.into_iter().map(|(machine, peer)| (machine, peer.reading)));
         let other_readings = readings.values().map(|reading| reading.unfiltered_seconds).collect();
         readings.insert(own_machine.clone(), own_reading);
         let mut nodes = self.get_map().nodes.values().filter(|node| !node.is_gateway_only);
@@ -153,6 +181,7 @@ impl Agent {
             unix_seconds,
             expiry_unix_seconds: find_reached_time(confirmed_times, min_count).map(|time| time.min(unix_seconds)),
             other_readings,
+            other_bounds,
             is_own_clock_synchronized: own_reading.max_error.is_some(),
         })
     }

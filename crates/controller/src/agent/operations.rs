@@ -2,7 +2,7 @@
 
 use super::Agent;
 use super::bootstrap::Discovery;
-use super::clocks::ClockReadings;
+use super::clocks::{ClockReadings, PeerReading};
 use super::group_recovery::RecoveryRun;
 use super::tasks::{Reply, Target};
 use super::trust_disk::DiskTrust;
@@ -83,7 +83,7 @@ pub(super) enum Step {
 pub(super) type StepResult = Result<Step, AdminError>;
 
 impl Operation {
-    pub fn add_reply(&mut self, target: &Target, reply: Reply) {
+    pub fn add_reply(&mut self, now: MonotonicTime, target: &Target, reply: Reply) {
         match (self, target, reply) {
             (Self::Discover(discovery), _, reply) => discovery.add_reply(target, reply),
             (Self::RecoverGroups(run), _, reply) => run.add_reply(target, reply),
@@ -106,7 +106,10 @@ impl Operation {
                 unconfirmed_addresses.retain(|other| other != address);
             }
             (Self::ReadClocks(readings), _, Reply::Node(Answer::Clock { machine, reading })) => {
-                readings.insert(machine, reading);
+                readings.insert(machine, PeerReading { reading, unix_time: None, received_at: now });
+            }
+            (Self::ReadClocks(readings), _, Reply::Node(Answer::PreciseClock { machine, reading, unix_time })) => {
+                readings.insert(machine, PeerReading { reading, unix_time: Some(unix_time), received_at: now });
             }
             _ => {}
         }

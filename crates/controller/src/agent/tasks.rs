@@ -102,7 +102,7 @@ impl Agent {
         let Some(task) = self.tasks.by_request_id.get_mut(&call.request_id) else { return };
         task.call_count -= 1;
         match reply {
-            Some(reply) => task.operation.add_reply(&call.target, reply),
+            Some(reply) => task.operation.add_reply(now, &call.target, reply),
             None => task.max_call_count += ADDED_CALLS_PER_FAILURE,
         }
         self.run_task(now, call.request_id);

@@ -303,6 +303,9 @@ impl Controller {
         if table.is_deleting {
             return CatalogResponse::InUse;
         }
+        if !changes.iter().all(|change| change.matches_table(table.id, &table.settings)) {
+            return CatalogResponse::NotFound;
+        }
         if let Some(name) = changes.iter().find_map(|change| change.find_missing_index(&table.settings)) {
             return CatalogResponse::IndexNotFound(name.into());
         }

@@ -117,3 +117,17 @@ fn test_readings_for_a_backup_follow_a_step_at_once() {
     let Ok(AdminResponse::Time(time)) = cluster.run_admin(0, AdminRequest::Time) else { panic!("no time is agreed") };
     assert_eq!(time.other_readings, [TRUE_SECONDS + DAY_SECONDS; 2]);
 }
+
+#[test]
+fn test_readings_for_a_backup_have_a_fraction_of_a_second_from_format_version_10_on() {
+    for (version, max_start_ms, min_end_ms) in [(9, 1_001_000, 1_000_000), (10, 1_000_250, 1_000_250)] {
+        let mut cluster = start_cluster(3, 0);
+        let agents = cluster.nodes.iter_mut().filter_map(|node| node.agent.as_mut());
+        agents.for_each(|agent| agent.set_format_versions(version, version, 10));
+        let Ok(AdminResponse::Time(time)) = cluster.run_admin(0, AdminRequest::Time) else {
+            panic!("no time is agreed")
+        };
+        let [max_start_time, min_end_time] = [max_start_ms, min_end_ms].map(Duration::from_millis);
+        assert_eq!(time.other_bounds, [PeerClockBounds { max_start_time, min_end_time }; 2], "version={version}");
+    }
+}

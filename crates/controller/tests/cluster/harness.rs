@@ -216,6 +216,7 @@ impl Cluster {
             join_addresses: vec![format_address(0)],
             cluster_settings: Default::default(),
             read_unix_seconds: || 1_000,
+            read_unix_time: || Duration::from_millis(1_000_250),
             read_clock_error: || Some(Duration::ZERO),
             read_max_confirmed_seconds: || u64::MAX,
         };

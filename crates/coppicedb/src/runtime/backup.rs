@@ -81,6 +81,10 @@ impl Host for BackupHost<'_> {
         self.0.get_shared_state().key_fingerprint
     }
 
+    fn is_format_version_active(&self, version: u32) -> bool {
+        coppicedb_api::Backend::is_format_version_active(self.0, version)
+    }
+
     fn get_directory_id(&self) -> u64 {
         self.0.get_shared_state().directory_id
     }
@@ -109,6 +113,7 @@ impl Host for BackupHost<'_> {
         match self.0.get_shared_state().call_admin(AdminRequest::Time).await {
             Some(Ok(AdminResponse::Time(time))) => Some(ClockReadings {
                 other_seconds: time.other_readings,
+                other_bounds: time.other_bounds,
                 is_own_clock_synchronized: time.is_own_clock_synchronized,
             }),
             _ => None,

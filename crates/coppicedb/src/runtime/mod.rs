@@ -321,6 +321,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
         accepts_mixed_disks: options.accept_mixed_disks,
     });
     config.read_unix_seconds = || UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    config.read_unix_time = || UNIX_EPOCH.elapsed().unwrap_or_default();
     if !wall_clock::is_clock_trusted(options) {
         config.read_clock_error = wall_clock::read_clock_error;
     }

@@ -6,20 +6,23 @@ use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, 
 
 use bytes::Bytes;
 use coppicedb_backup::{
-    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, Result, run_node,
+    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, ObjectVersion,
+    Result, run_node,
 };
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
-    ArchiveRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, GroupId, GroupRequest,
-    JobRequest, JobResponse, NodeId, PeerAddress, parse_shard_address,
+    ArchiveRequest, CatalogRequest, ClientError, ClientRequest, ClientResponse, ClientResult, ClusterMap, GroupId,
+    GroupRequest, JobRequest, JobResponse, NodeId, PeerAddress, PeerClockBounds, TableChange, parse_shard_address,
 };
-use futures::channel::oneshot;
+use futures::{Stream, channel::oneshot, stream};
 
 use crate::simulation::Simulation;
 use crate::world::{Endpoint, Input};
 
 const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const START_UNIX_SECONDS: u64 = 1_000_000;
+/// The size of a page of a listing, as in S3.
+pub(super) const PAGE_OBJECT_COUNT: usize = 1_000;
 
 /// Gets the method and the name of a request, and returns its delay or its error.
 type Interceptor = Box<dyn Fn(&str, &str) -> Result<Duration>>;
@@ -70,13 +73,30 @@ impl Archive for MemoryArchive {
         Ok(range.map_or(content.clone(), |range| content.slice(range.start as usize..range.end as usize)))
     }
 
-    async fn list_entries_after(&self, directory: &str, after: &str, _: fn(&str) -> bool) -> Result<ArchiveEntries> {
-        self.send_request("LIST", directory).await?;
-        let objects = self.objects.borrow();
-        let objects = objects.iter().filter(|(name, _)| name.starts_with(directory) && name.as_str() > after);
-        let objects =
-            objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 });
-        Ok(ArchiveEntries { objects: objects.collect(), skipped_names: Vec::new() })
+    fn list_pages_after(
+        &self,
+        directory: &str,
+        after: &str,
+        _: fn(&str) -> bool,
+    ) -> impl Stream<Item = Result<ArchiveEntries>> {
+        stream::try_unfold(Some(String::from(after)), move |after: Option<String>| async move {
+            let Some(after) = after else { return Ok(None) };
+            self.send_request("LIST", directory).await?;
+            let objects = self.objects.borrow();
+            let objects = objects.iter().filter(|(name, _)| name.starts_with(directory) && **name > after);
+            let objects =
+                objects.map(|(name, content)| ObjectInfo { name: name.clone(), size_bytes: content.len() as u64 });
+            let objects = Vec::from_iter(objects.take(PAGE_OBJECT_COUNT));
+            let last_name = objects.get(PAGE_OBJECT_COUNT - 1).map(|object| object.name.clone());
+            Ok(Some((ArchiveEntries { objects, skipped_names: Vec::new(), is_sorted: true }, last_name)))
+        })
+    }
+
+    async fn describe_object(&self, name: &str) -> Result<ObjectVersion> {
+        self.send_request("HEAD", name).await?;
+        let content = self.objects.borrow().get(name).cloned();
+        let content = content.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?;
+        Ok(ObjectVersion { size_bytes: content.len() as u64, revision: format!("{content:?}") })
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
@@ -122,6 +142,10 @@ pub(super) struct SimulatedHost {
     pub controller_ping_delay: Rc<Cell<Option<Duration>>>,
     /// Fails each `Probe`, so that no point is ordered.
     pub refuses_pauses: Rc<Cell<bool>>,
+    /// The changes of each `Update` that a node's backup code has sent to the catalog.
+    pub table_updates: Rc<RefCell<Vec<Vec<TableChange>>>>,
+    /// The location that a node has opened last.
+    pub last_location: Rc<RefCell<Location>>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -153,6 +177,8 @@ impl SimulatedHost {
             cache_limit_bytes: Rc::default(),
             controller_ping_delay: Rc::default(),
             refuses_pauses: Rc::default(),
+            table_updates: Rc::default(),
+            last_location: Rc::default(),
             instance: Default::default(),
         }
     }
@@ -237,6 +263,10 @@ impl Host for SimulatedHost {
         self.key_fingerprint.get()
     }
 
+    fn is_format_version_active(&self, version: u32) -> bool {
+        self.read_node(Node::get_active_format_version) >= Some(version)
+    }
+
     fn get_directory_id(&self) -> u64 {
         let process_id = self.get_map().nodes.get(&self.get_node_id()).map(|node| node.process_id);
         let process_id = process_id.filter(|_| self.has_distinct_directories.get()).unwrap_or_default();
@@ -264,6 +294,9 @@ impl Host for SimulatedHost {
         {
             return Err(ClientError::Unknown("the test refuses pauses".into()));
         }
+        if let ClientRequest::Catalog(CatalogRequest::Update { changes, .. }) = &request {
+            self.table_updates.borrow_mut().push(changes.clone());
+        }
         let (sender, receiver) = oneshot::channel();
         let input = Input::Request {
             request,
@@ -279,7 +312,8 @@ impl Host for SimulatedHost {
         result
     }
 
-    fn open_archive(&self, _: &Location) -> Result<MemoryArchive> {
+    fn open_archive(&self, location: &Location) -> Result<MemoryArchive> {
+        self.last_location.replace(location.clone());
         Ok(self.archive.clone())
     }
 
@@ -295,10 +329,12 @@ impl Host for SimulatedHost {
 
     async fn fetch_other_clocks(&self) -> Option<ClockReadings> {
         let time = self.archive.simulation.get_time().saturating_sub(self.other_clock_lag.get());
-        let unix_seconds =
-            (START_UNIX_SECONDS + time.as_secs()).saturating_add_signed(self.clock_error_seconds.get().1);
+        let time =
+            Duration::from_secs(START_UNIX_SECONDS.saturating_add_signed(self.clock_error_seconds.get().1)) + time;
+        let bounds = PeerClockBounds { max_start_time: time, min_end_time: time };
         (!self.are_other_clocks_unreachable.get()).then(|| ClockReadings {
-            other_seconds: vec![unix_seconds; self.other_clock_count.get()],
+            other_seconds: vec![time.as_secs(); self.other_clock_count.get()],
+            other_bounds: vec![bounds; self.other_clock_count.get()],
             is_own_clock_synchronized: !self.is_own_clock_unsynchronized.get(),
         })
     }

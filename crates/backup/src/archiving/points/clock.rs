@@ -3,7 +3,7 @@
 use crate::Host;
 use crate::cluster::requests::read_timestamp;
 use crate::format::evidence::ClockStatus;
-use coppicedb_protocol::Timestamp;
+use coppicedb_protocol::{PeerClockBounds, Timestamp};
 use std::{cell::Cell, collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -29,15 +29,16 @@ pub(crate) struct Adjustment {
     pub timestamp: Timestamp,
     /// This machine's wall clock at the start of the query.
     local: Duration,
+    /// The least and the greatest right time at the start of the query.
+    time_bounds: (Duration, Duration),
     pub clock_status: ClockStatus,
 }
 
 impl Adjustment {
-    /// Returns the possible values of `origin`. Other machines report whole seconds, so it is exact only if it follows this
-    /// machine's clock.
+    /// Returns a range that contains the right value of `origin`, unless most of the queried clocks are wrong.
     pub fn get_origin_range(&self) -> RangeInclusive<Duration> {
-        let max_error = if self.origin + self.started_at == self.local { Duration::ZERO } else { SECOND };
-        self.origin.saturating_sub(max_error)..=self.origin + max_error
+        let (min_time, max_time) = self.time_bounds;
+        min_time.saturating_sub(self.started_at)..=max_time.saturating_sub(self.started_at)
     }
 
     /// Returns whether this machine's wall clock was set, or has advanced during a suspension, since the query.
@@ -75,6 +76,18 @@ fn agree_on_time(estimate: Duration, local: Duration, mut readings: Vec<u64>, qu
     }
     let nearest = estimate.clamp(median.saturating_sub(query_duration), median + SECOND);
     if nearest.abs_diff(estimate) < SECOND { nearest } else { median + QUERY_OFFSET }
+}
+
+/// Returns the bounds of the right time at the start of a query that took `query_duration`, if at most one clock is wrong.
+/// That is the median of three clocks, and either of two.
+fn compute_time_bounds(local: Duration, others: &[PeerClockBounds], query_duration: Duration) -> (Duration, Duration) {
+    let mut min_times = Vec::from_iter(others.iter().map(|other| other.min_end_time.saturating_sub(query_duration)));
+    let mut max_times = Vec::from_iter(others.iter().map(|other| other.max_start_time));
+    for times in [&mut min_times, &mut max_times] {
+        times.push(local);
+        times.sort_unstable();
+    }
+    (min_times[others.len() / 2], max_times[others.len().div_ceil(2)])
 }
 
 /// Returns whether three machines have clocks that can be read, this one included.
@@ -128,17 +141,41 @@ impl AgreedClock {
             None if has_clock_majority(host) => return None,
             None => (estimate, ClockStatus::OthersUnreachable),
         };
+        let time_bounds = match &other_readings {
+            Some(readings) => compute_time_bounds(local, &readings.other_bounds, query_duration),
+            None => (time.min(local), time.max(local)),
+        };
         let mut readings = other_readings.map(|readings| readings.other_seconds).unwrap_or_default();
         readings.push(local.as_secs());
         let clock_status = measure_disagreement(time, &readings, query_duration)
             .map_or(clock_status, |lead_seconds| ClockStatus::Disputed { lead_seconds });
-        Some(Adjustment { origin: time.saturating_sub(started_at), started_at, timestamp, local, clock_status })
+        let origin = time.saturating_sub(started_at);
+        Some(Adjustment { origin, started_at, timestamp, local, time_bounds, clock_status })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_time_bounds_hold_although_one_clock_is_wrong() {
+        let convert = Duration::from_millis;
+        // The right time is 5,000 ms, and the query takes 2 ms.
+        for (local_ms, other_ms, expected_ms) in [
+            (4_100, vec![5_001, 5_001], (4_999, 5_001)),
+            (5_900, vec![5_001, 5_001], (4_999, 5_001)),
+            (5_000, vec![5_001, 9_000], (5_000, 5_001)),
+            (4_100, vec![5_001], (4_100, 5_001)),
+            (5_000, vec![5_901], (5_000, 5_901)),
+            (5_000, vec![], (5_000, 5_000)),
+        ] {
+            let build_bounds = |&ms: &u64| PeerClockBounds { max_start_time: convert(ms), min_end_time: convert(ms) };
+            let others = Vec::from_iter(other_ms.iter().map(build_bounds));
+            let expected = (convert(expected_ms.0), convert(expected_ms.1));
+            assert_eq!(compute_time_bounds(convert(local_ms), &others, convert(2)), expected, "other_ms={other_ms:?}");
+        }
+    }
 
     #[test]
     fn test_one_wrong_clock_does_not_change_the_second() {

@@ -100,6 +100,10 @@ impl FileDecoder {
         Ok(Self { syntax, decompressor, digest, input: Bytes::new(), is_last_input: false, record_count: 0 })
     }
 
+    pub fn is_compressed(&self) -> bool {
+        !matches!(self.decompressor, Decompressor::None(_))
+    }
+
     /// Consumes input until it has about `batch_bytes` of text, and returns what `convert_record` makes of each record.
     pub fn decode_batch<T>(
         &mut self,

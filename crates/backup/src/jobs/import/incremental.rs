@@ -6,7 +6,9 @@
 
 use super::import_files;
 use super::task::Target;
-use crate::cluster::requests::{SYSTEM_KEY_ATTRIBUTE, change_table, create_response_error, execute_call, fetch_table};
+use crate::cluster::requests::{
+    SYSTEM_KEY_ATTRIBUTE, create_response_error, execute_call, fetch_table, try_change_table,
+};
 use crate::cluster::state::open_state_table;
 use crate::format::block::divide_into_batches;
 use crate::jobs::dynamodb_format::{Export, ExportKind, Summary, read_export};
@@ -29,6 +31,8 @@ const SOURCE_TAG: &str = "coppice:import-source";
 const TIME_TAG: &str = "coppice:import-time";
 /// The end of the latest export whose job has started. Part of its changes can have applied.
 const STARTED_TIME_TAG: &str = "coppice:import-started-time";
+/// The version from which the controller knows [`TableChange::RequireTags`].
+const REQUIRE_TAGS_FORMAT_VERSION: u32 = 10;
 /// A transaction locks its fence, so this many can run at once.
 const FENCE_COUNT: usize = 256;
 const FENCES_PER_TASK: usize = 4;
@@ -285,9 +289,18 @@ pub(crate) async fn apply_export(
     if table.id != table_id {
         return Err(BackupError::Permanent(format!("the table {table_name} was deleted during the import")));
     }
-    let set_tag = async |name: &str| {
-        let tags = [(name.into(), summary.export_to_time.clone().unwrap_or_default())].into();
-        change_table(host, table_name, TableChange::AddTags(tags)).await
+    let read_tag = |name: &str| (String::from(name), table.settings.tags.get(name).cloned());
+    let mut expected_tags = BTreeMap::from([SOURCE_TAG, TIME_TAG, STARTED_TIME_TAG].map(read_tag));
+    // A deposed coordinator can get here after later imports, whose times it must not set back.
+    let mut set_tag = async |name: &str| {
+        let time = summary.export_to_time.clone().unwrap_or_default();
+        let mut changes = vec![TableChange::AddTags([(name.into(), time.clone())].into())];
+        if host.is_format_version_active(REQUIRE_TAGS_FORMAT_VERSION) {
+            changes.push(TableChange::RequireTags(table_id, expected_tags.clone()));
+        }
+        expected_tags.insert(name.into(), Some(time));
+        let create_error = || BackupError::Transient(format!("the table {table_name} or its import tags have changed"));
+        try_change_table(host, table_name, changes).await?.then_some(()).ok_or_else(create_error)
     };
     set_tag(STARTED_TIME_TAG).await?;
     let state_table_id = open_state_table(host).await?;

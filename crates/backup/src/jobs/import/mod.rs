@@ -5,6 +5,7 @@ mod decoder;
 pub(crate) mod incremental;
 pub(crate) mod task;
 
+use crate::cluster::state::{StoredState, open_state_table};
 use crate::jobs::dynamodb_format::{DataFile, ExportKind, is_export_directory, read_export};
 use crate::jobs::job::{JobKind, Progress};
 use crate::jobs::loading::{NewTable, spread_table};
@@ -14,6 +15,10 @@ use coppicedb_model::{KeySchema, TableId};
 use coppicedb_protocol::TableSettings;
 use serde::{Deserialize, Serialize};
 use task::{ImportFileTask, Target};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The state with the hidden table of the latest import, and a checksum of its listing.
+const FILES_STATE_NAME: &str = "import-files";
 
 /// What the source of an import holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,18 +66,21 @@ async fn list_source_files(
         let settings = TableSettings { tags: incremental::build_tags(&export.summary), ..TableSettings::default() };
         return Ok((export.files.into_iter().map(|(object, file)| (object, Some(file))).collect(), settings));
     };
-    let is_needed_directory = if file_name.is_some() { |_: &str| false } else { is_export_directory };
-    let ArchiveEntries { mut objects, skipped_names } = archive.list_entries_after("", "", is_needed_directory).await?;
-    let is_selected = |name: &str| file_name.as_ref().map_or(is_data_file(name), |file_name| file_name == name);
+    if let Some(name) = file_name {
+        let object = ObjectInfo { name: name.clone(), size_bytes: archive.describe_object(name).await?.size_bytes };
+        return Ok((vec![(object, None)], TableSettings::default()));
+    }
+    let ArchiveEntries { mut objects, skipped_names, .. } =
+        archive.list_entries_after("", "", is_export_directory).await?;
     // An S3 key that ends with a slash stands for a directory.
-    if let Some(name) = skipped_names.iter().find(|name| is_selected(name) && !name.ends_with('/')) {
+    if let Some(name) = skipped_names.iter().find(|name| is_data_file(name) && !name.ends_with('/')) {
         return Err(BackupError::Permanent(format!(
             "cannot read {name:?} in {}: it is no regular file, its link has no target, or its name is not UTF-8 or \
              has `//` or a control character; rename or remove it",
             source.url
         )));
     }
-    objects.retain(|object| is_selected(&object.name));
+    objects.retain(|object| is_data_file(&object.name));
     if let Some(object) = objects.iter().find(|object| object.name.split('/').any(|name| name == "_temporary")) {
         return Err(BackupError::Permanent(format!(
             "{:?} in {} is the output of a Spark or Hadoop job that has not finished; repeat that job, or remove \
@@ -81,10 +89,29 @@ async fn list_source_files(
         )));
     }
     if objects.is_empty() {
-        let name = file_name.as_deref().unwrap_or("to import");
-        return Err(BackupError::Permanent(format!("{} has no file {name}", source.url)));
+        return Err(BackupError::Permanent(format!("{} has no file to import", source.url)));
     }
     Ok((objects.into_iter().map(|object| (object, None)).collect(), TableSettings::default()))
+}
+
+/// Fails unless each run that fills `table_id` has `files` with the same names and sizes. The table keeps the items of an
+/// interrupted run.
+async fn check_files_unchanged(
+    host: &impl Host,
+    source: &Location,
+    table_id: TableId,
+    files: &SourceFiles,
+) -> Result<()> {
+    let checksums = files.iter().map(|(object, _)| xxh3_64_with_seed(object.name.as_bytes(), object.size_bytes));
+    let value = Some((table_id, checksums.fold(0, u64::wrapping_add)));
+    let state_table_id = open_state_table(host).await?;
+    let mut state = StoredState::<Option<(TableId, u64)>>::load(host, state_table_id, FILES_STATE_NAME).await?;
+    if state.value.is_none_or(|(stored_id, _)| stored_id != table_id) {
+        state.value = value;
+        state.save(host).await?;
+    }
+    let create_error = || BackupError::Permanent(format!("the files in {} have changed during the import", source.url));
+    (state.value == value).then_some(()).ok_or_else(create_error)
 }
 
 pub(crate) async fn plan_import(
@@ -130,6 +157,7 @@ pub(crate) async fn import_table(
 ) -> Result<()> {
     let (files, _) = list_source_files(host, source, format).await?;
     let table_id = table.create_hidden(host, job_id).await?;
+    check_files_unchanged(host, source, table_id, &files).await?;
     let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();
     let part_count = (size_bytes as usize).div_ceil(host.get_config().object_bytes).max(1);
     spread_table(host, table_id, part_count).await;

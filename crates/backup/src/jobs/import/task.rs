@@ -87,11 +87,24 @@ impl ImportFileTask {
     ) -> Result<u64> {
         let &Self { object: ObjectInfo { ref name, size_bytes }, table_id, step_bytes, .. } = self;
         let mut decoder = self.create_decoder().map_err(|message| create_file_error(name, message))?;
+        // A file with an entry in a manifest is checked against that.
+        let read_version = async || match self.manifest_entry {
+            Some(_) => Ok(None),
+            None => archive.describe_object(name).await.map(Some),
+        };
+        let create_change_error = || create_file_error(name, "the file has changed during the import");
+        let version = read_version().await?;
+        if version.as_ref().is_some_and(|version| version.size_bytes != size_bytes) {
+            return Err(create_change_error());
+        }
+        if version.is_some() && size_bytes == 0 && decoder.is_compressed() {
+            return Err(create_file_error(name, "the compressed file is truncated to size_bytes=0"));
+        }
         for offset in (0..size_bytes).step_by(step_bytes) {
             let end = size_bytes.min(offset + step_bytes as u64);
             decoder.input = archive.get_object(name, Some(offset..end)).await?;
             if decoder.input.len() as u64 != end - offset {
-                return Err(create_file_error(name, "the file has changed during the import"));
+                return Err(create_change_error());
             }
             decoder.is_last_input = end == size_bytes;
             while !decoder.input.is_empty() {
@@ -106,6 +119,9 @@ impl ImportFileTask {
                 (result, decoder) = host.run_blocking(decode_batch).await;
                 store_changes(result.map_err(|message| create_file_error(name, message))?).await?;
             }
+        }
+        if read_version().await? != version {
+            return Err(create_change_error());
         }
         if let Some(entry) = &self.manifest_entry {
             entry.check_content(name, &decoder.digest.finalize(), decoder.record_count)?;

@@ -211,3 +211,34 @@ fn test_status_has_exactly_the_refused_seconds_after_the_clocks_were_slow() {
         });
     }
 }
+
+#[test]
+fn test_bounds_hold_although_the_coordinators_clock_is_off_by_less_than_a_second() {
+    for (other_lead_seconds, other_lag_ms) in [(0, 900), (1, 100), (0, 300), (1, 700)] {
+        run_test(async move |check| {
+            let lag = Duration::from_millis(other_lag_ms);
+            check.host.set_clock_errors(0, other_lead_seconds);
+            check.host.other_clock_lag.set(lag);
+            check.sleep_seconds(3).await;
+            let (table_id, first_time) =
+                (check.get_table_id(TABLE_NAME).await?, check.host.get_true_unix_seconds() + 1);
+            let mut writes = Vec::new();
+            while check.host.get_true_unix_seconds() < first_time + 5 {
+                let mut write = check.put_timed_item(table_id, 0, writes.len() as u64).await;
+                // The other two machines have the right time.
+                for time in [&mut write.started_at, &mut write.ended_at] {
+                    *time = *time + Duration::from_secs(other_lead_seconds as u64) - lag;
+                }
+                writes.push(write);
+                check.simulation.sleep_for(Duration::from_millis(50)).await;
+            }
+            check.wait_until_archived().await?;
+            for time in first_time..first_time + 4 {
+                let job =
+                    check.restore_tables(Some(time), &format!("-{time}")).await?.context("the time is in a gap")?;
+                check_time_bounds(&writes, job.timestamp.context("the job has no timestamp")?, job.bounds)?;
+            }
+            Ok(())
+        });
+    }
+}

@@ -291,7 +291,7 @@ fn test_block_level_copy_with_a_new_key_does_not_continue_the_backup() {
 
 impl BackupCheck {
     /// Makes the cluster forget its backup, so that it restores like a new one.
-    async fn forget_backup(&self) -> Result<()> {
+    pub(super) async fn forget_backup(&self) -> Result<()> {
         self.execute_request(Request::BackupStop).await?;
         self.sleep_seconds(5).await;
         let mut write = self.copy_state("backup").await?;

@@ -93,3 +93,31 @@ fn test_change_applies_if_it_keeps_an_invalid_index_key_and_is_named_if_it_sets_
         });
     }
 }
+
+/// A coordinator that is paused before an update of the tags sends it when it resumes.
+#[test]
+fn test_late_update_of_a_deposed_coordinator_does_not_set_the_import_time_back() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let request = check.prepare_deletion(1).await?;
+        check.host.table_updates.take();
+        check.execute_request(request.clone()).await?;
+        check.wait_for_job().await?;
+        let late_updates = check.host.table_updates.take();
+        ensure!(late_updates.len() >= 2, "late_updates={late_updates:?}");
+        if let Some(summary) = check.host.archive.objects.borrow_mut().get_mut("e/manifest-summary.json") {
+            *summary = String::from_utf8_lossy(summary).replace("T13", "T14").replace("T12", "T13").into();
+        }
+        check.execute_request(request).await?;
+        check.wait_for_job().await?;
+        for changes in late_updates {
+            let request =
+                CatalogRequest::Update { name: TABLE_NAME.into(), changes, call: check.simulation.create_call() };
+            check.simulation.execute_catalog_call(request).await?;
+        }
+        let tags = &check.find_table(TABLE_NAME).await?.context("no table")?.settings.tags;
+        let times = ["coppice:import-time", "coppice:import-started-time"].map(|name| &*tags[name]);
+        ensure!(times == ["2027-01-08T14:00:00Z"; 2], "times={times:?}");
+        Ok(())
+    });
+}

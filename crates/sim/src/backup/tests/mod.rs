@@ -4,6 +4,7 @@ mod bounds;
 mod clock_steps;
 mod clocks;
 mod confirmations;
+mod file_imports;
 mod foreign_objects;
 mod histories;
 mod incremental_imports;

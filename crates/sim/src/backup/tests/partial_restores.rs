@@ -5,7 +5,7 @@ use coppicedb_backup::{Response, RestoreScope};
 use std::cell::Cell;
 use std::rc::Rc;
 
-fn build_partial_restore(tables: &[&str], hash_keys: &[&str], table_suffix: &str) -> Request {
+pub(super) fn build_partial_restore(tables: &[&str], hash_keys: &[&str], table_suffix: &str) -> Request {
     let collect_names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect();
     let scope = RestoreScope { tables: collect_names(tables), hash_keys: collect_names(hash_keys) };
     let (source, table_suffix) = (build_location(), table_suffix.into());
@@ -89,4 +89,20 @@ fn test_restore_and_export_run_side_by_side_whichever_ends_first() {
             check.check_items(&format!("{TABLE_NAME}-part"), &[1]).await
         });
     }
+}
+
+#[test]
+fn test_table_of_hash_keys_has_no_deletion_protection() {
+    run_test(async |check| {
+        check.change_table(TableChange::SetDeletionProtection(true)).await?;
+        check.pass_second().await;
+        check.wait_until_archived().await?;
+        for (hash_keys, table_suffix) in [(&["1"][..], "-part"), (&[], "-whole")] {
+            check.execute_request(build_partial_restore(&[TABLE_NAME], hash_keys, table_suffix)).await?;
+            check.wait_for_job().await?;
+            let table = check.find_table(&format!("{TABLE_NAME}{table_suffix}")).await?.context("no table")?;
+            ensure!(table.settings.is_deletion_protected == hash_keys.is_empty(), "table={table:?}");
+        }
+        Ok(())
+    });
 }

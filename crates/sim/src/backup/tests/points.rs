@@ -149,9 +149,11 @@ fn test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second() {
             check.put_item(2).await?;
             ensure!(check.wait_until_archived().await?.gaps.is_empty());
             check.check_restored_items(Some(time), &[1]).await?;
-            // The right clocks gave only whole seconds.
+            // The bounds follow the right clocks. By those, the point lies in the 100 ms before the second write.
             let bounds = check.wait_for_job().await?.bounds;
-            ensure!(bounds.excludes_writes_after_ms >= Some((time + 1) * 1_000), "time={time} bounds={bounds:?}");
+            for bound_ms in [bounds.includes_writes_before_ms, bounds.excludes_writes_after_ms] {
+                ensure!(bound_ms.map(|bound_ms| bound_ms / 100) == Some(time * 10), "time={time} bounds={bounds:?}");
+            }
             Ok(())
         });
     }

@@ -1,6 +1,8 @@
 //! The seconds and the objects that the retention period keeps.
 
 use super::*;
+use crate::backup::host::PAGE_OBJECT_COUNT;
+use std::{cell::Cell, rc::Rc};
 
 const RETENTION_SECONDS: u64 = 40;
 const CLOCK_TEST_RETENTION_SECONDS: u64 = 240;
@@ -163,5 +165,60 @@ fn test_marker_is_written_again_within_the_retention_period() {
         check.sleep_seconds(20).await;
         ensure!(is_renewed.get(), "the marker was not written");
         Ok(())
+    });
+}
+
+#[test]
+fn test_deletion_lists_no_page_after_the_first_retained_object() {
+    run_test(async |check| {
+        let marker_name = check.host.archive.objects.borrow().keys().find(|name| name.starts_with("backups/")).cloned();
+        let directory = marker_name.context("no marker")?.replace("backups/", "data/");
+        let format_name = |number: u64, index: usize| format!("{directory}/{number:012}-log-{index:016x}");
+        for (number, page_count) in [(1, 2), (1_000_000, 5)] {
+            let names =
+                (0..page_count * PAGE_OBJECT_COUNT).map(|index| (format_name(number, index), Default::default()));
+            check.host.archive.objects.borrow_mut().extend(names);
+        }
+        let page_count = Rc::new(Cell::new(0));
+        let counter = page_count.clone();
+        check.intercept_requests(move |method, name| {
+            counter.update(|count| count + usize::from(method == "LIST" && name.starts_with("data/")));
+            Ok(Duration::ZERO)
+        });
+        check.start_backup(RETENTION_SECONDS).await?;
+        let last_expired_name = format_name(1, 2 * PAGE_OBJECT_COUNT - 1);
+        while check.host.archive.objects.borrow().contains_key(&last_expired_name) {
+            check.sleep_seconds(1).await;
+        }
+        check.sleep_seconds(2).await;
+        ensure!(page_count.get() == 3, "page_count={}", page_count.get());
+        let objects = check.host.archive.objects.borrow();
+        let count_objects = |number| objects.range(format_name(number, 0)..format_name(number + 1, 0)).count();
+        ensure!([1, 1_000_000].map(count_objects) == [0, 5 * PAGE_OBJECT_COUNT], "the wrong objects are deleted");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_range_of_a_refusal_starts_at_the_earliest_restorable_time() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        let expired_time = check.pass_second().await;
+        // Several manifests are written during each scan.
+        check.intercept_requests(|method, name| {
+            Ok(Duration::from_secs(if method == "PUT" && name.contains("-index-") { 12 } else { 0 }))
+        });
+        check.start_backup(RETENTION_SECONDS).await?;
+        check.wait_for_backup(|status| status.earliest_restorable_time > Some(expired_time)).await?;
+        check.sleep_seconds(6).await;
+        check.execute_request(Request::BackupStop).await?;
+        check.sleep_seconds(1).await;
+        let earliest_time = check.wait_for_backup(|_| true).await?.earliest_restorable_time.context("no base")?;
+        let expected_text = format!("outside the backup's {} to", coppicedb_backup::format_unix_time(earliest_time));
+        for time in [expired_time, earliest_time - 1] {
+            let error = check.start_restore(Some(time), "-expired").await.err().context("the time is accepted")?;
+            ensure!(error.to_string().contains(&expected_text), "earliest_time={earliest_time} error={error}");
+        }
+        check.check_restored_items(Some(earliest_time), &[1]).await.map(drop)
     });
 }

@@ -354,3 +354,23 @@ fn test_restore_after_a_gap_has_the_last_transaction_of_a_reused_token() {
         });
     }
 }
+
+#[test]
+fn test_restore_of_one_table_loads_the_tokens_except_on_their_own_cluster() {
+    for (is_new_cluster, expected_keys) in [(true, &[1, 12][..]), (false, &[1, 11, 12])] {
+        run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async move |check| {
+            check.send_trade(1, 1).await?;
+            check.wait_until_archived().await?;
+            check.make_cluster_forget_trades().await?;
+            if is_new_cluster {
+                check.forget_backup().await?;
+            }
+            check.execute_request(super::partial_restores::build_partial_restore(&[TABLE_NAME], &[], "")).await?;
+            check.wait_for_job().await?;
+            for token in 1..=2 {
+                check.send_trade(token, 10 + u64::from(token)).await?;
+            }
+            check.check_items(TABLE_NAME, expected_keys).await
+        });
+    }
+}

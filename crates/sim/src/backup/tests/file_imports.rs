@@ -1,0 +1,84 @@
+//! Imports of files without a manifest.
+
+use super::*;
+use coppicedb_backup::{CsvOptions, ImportFormat};
+use std::{cell::Cell, rc::Rc};
+
+impl BackupCheck {
+    fn put_file(&self, name: &str, content: &'static str) {
+        self.host.archive.objects.borrow_mut().insert(name.into(), content.into());
+    }
+
+    /// Starts an import of the CSV file `file_name` into the table `players`.
+    async fn start_file_import(&self, file_name: &str) -> Result<()> {
+        let csv = Some(CsvOptions { delimiter: b',', header: None });
+        let format = ImportFormat::Files { file_name: Some(file_name.into()), csv };
+        let key_schema = crate::workloads::build_schema();
+        let request = Request::Import { source: build_location(), table: "players".into(), key_schema, format };
+        self.execute_request(request).await?;
+        Ok(())
+    }
+
+    async fn check_import_failure(&self, expected_text: &str) -> Result<()> {
+        let error = self.wait_for_job().await.err().context("the import has succeeded")?;
+        ensure!(error.to_string().contains(expected_text), "error={error}");
+        ensure!(self.find_table("players").await?.is_none(), "the failed import has left its table");
+        Ok(())
+    }
+}
+
+#[test]
+fn test_import_of_one_file_lists_nothing() {
+    run_test(async |check| {
+        check.put_file("players.csv", "pk,sk\n1,0\n2,0\n");
+        check.intercept_requests(|method, name| match (method, name) {
+            ("LIST", "") => Err(BackupError::Permanent("the test refuses a listing of the source".into())),
+            _ => Ok(Duration::ZERO),
+        });
+        check.start_file_import("players.csv").await?;
+        check.wait_for_job().await?;
+        check.check_items("players", &[1, 2]).await
+    });
+}
+
+#[test]
+fn test_empty_file_fails_an_import_only_if_it_is_compressed() {
+    run_test(async |check| {
+        for name in ["players.csv.gz", "players.csv.zst"] {
+            check.put_file(name, "");
+            check.start_file_import(name).await?;
+            check.check_import_failure("is truncated").await?;
+        }
+        check.put_file("players.csv", "");
+        check.start_file_import("players.csv").await?;
+        check.wait_for_job().await?;
+        check.check_items("players", &[]).await
+    });
+}
+
+#[test]
+fn test_file_that_is_replaced_during_its_import_fails_it() {
+    for (new_content, restarts_job) in
+        [("pk,sk\n3,0\n4,0\n", false), ("pk,sk\n3,0\n4,0\n5,0\n", false), ("pk,sk\n3,0\n4,0\n5,0\n", true)]
+    {
+        run_test(async move |check| {
+            check.put_file("players.csv", "pk,sk\n1,0\n2,0\n");
+            let read_count = Rc::new(Cell::new(0));
+            let counter = read_count.clone();
+            check.intercept_requests(move |method, name| {
+                let is_read = (method, name) == ("GET", "players.csv");
+                counter.update(|count| count + u32::from(is_read));
+                Ok(Duration::from_secs(if is_read { 5 } else { 0 }))
+            });
+            check.start_file_import("players.csv").await?;
+            while read_count.get() == 0 {
+                check.simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            check.put_file("players.csv", new_content);
+            if restarts_job {
+                check.restart_cluster(|| ()).await;
+            }
+            check.check_import_failure("changed during the import").await
+        });
+    }
+}

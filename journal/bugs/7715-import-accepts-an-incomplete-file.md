@@ -1,0 +1,13 @@
+# An import succeeds although a file is empty or was replaced
+
+Found by the independent test of clients, after the fix of [610](7610-import-skips-files.md). A `.gz` or `.zst` file of 0 bytes counted as a file without rows.
+A file that was replaced during its import gave a mixture of both versions without 500 rows that both had. Both exited with 0.
+
+**Cause.** An empty file never reached the decompressor, and the ranged reads noticed only a file that had become shorter.
+
+**Fix.** An empty compressed file fails the import. A task compares the size and the ETag or modification time of its file before and after it reads it. The state `import-files` has a checksum of the listed names and sizes, so a run that follows an interrupted one fails if they differ.
+The files of an export keep the checksums of its manifest instead. Modification times are not compared across nodes, because each can have its own copy of a directory.
+
+**Cost.** Two more requests for each file. **What remains.** A replacement of exactly the same size, between an interrupted task and its repetition, can leave the rows of both versions.
+
+**Tests.** `file_imports.rs` in `crates/sim/src/backup/tests/`.
