@@ -64,7 +64,8 @@ def check_archive(cluster: Cluster, s3: Any, s3_flags: list[str]) -> None:
         read_stream(streams, early_iterators)
     cluster.query_json("admin", "set-stream", "wallets", "--retention", "1s")
     wait_until(lambda: not list_objects() and not cluster.query_json("status")["streams"], "the stream expires")
-    cluster.query_json("admin", "set-stream-archive", "--remove")
+    # The removal is refused until a pass has found no object of the deleted stream.
+    wait_until(lambda: not cluster.run_command("admin", "set-stream-archive", "--remove").returncode, "the removal")
 
 
 def test_old_records_are_read_from_the_archive_and_expire_there(cluster: Cluster, tmp_path: Path) -> None:

@@ -126,8 +126,8 @@ pub(crate) async fn start_backup(
 /// Starting a running backup again changes its retention and its credentials. Returns false if the state has changed
 /// meanwhile.
 async fn try_start_backup(host: &impl Host, destination: Location, retention_seconds: Option<u64>) -> Result<bool> {
-    let archive = host.open_archive(&destination)?;
-    list_own_markers(host, &archive, &destination.url).await?;
+    list_own_markers(host, &host.open_archive(&destination.clone().inherit_encryption(None))?, &destination.url)
+        .await?;
     let map = host.get_map();
     let table_id = open_state_table(host).await?;
     let mut settings = StoredState::<Option<Settings>>::load(host, table_id, SETTINGS_STATE_NAME).await?;
@@ -137,6 +137,8 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
     }
     let epoch = fetch_table(host, BACKUP_TABLE_NAME).await?.filter(|table| !table.is_deleting).map(|table| table.id);
     let previous = state.value.as_ref().filter(|backup| backup.destination.url == destination.url);
+    let destination = destination.inherit_encryption(previous.map(|backup| &backup.destination));
+    let archive = host.open_archive(&destination)?;
     let retention_seconds =
         retention_seconds.or(previous.map(|backup| backup.retention_seconds)).unwrap_or(DEFAULT_RETENTION_SECONDS);
     if let Some(backup) = state.value.as_ref().filter(|backup| Some(backup.epoch) == epoch) {

@@ -216,6 +216,16 @@ impl Controller {
                     archive.location.url
                 ));
             }
+            (StreamArchiveChange::Set { .. } | StreamArchiveChange::Remove, Some(archive))
+                if !archive.deleted_generations.is_empty() =>
+            {
+                return Err(format!(
+                    "the stream archive must stay at {} until the objects of deleted streams are deleted, which starts \
+                     within a minute; if `coppice status` shows that it fails, run `coppice admin set-stream-archive \
+                     --remove --keep-objects`",
+                    archive.location.url
+                ));
+            }
             (StreamArchiveChange::Set { location, local_retention_seconds, owner }, archive) => {
                 let local_retention_seconds = local_retention_seconds.unwrap_or(DEFAULT_LOCAL_RETENTION_SECONDS);
                 let (deleted_generations, errors, candidates) = Default::default();

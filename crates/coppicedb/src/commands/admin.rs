@@ -150,6 +150,9 @@ pub enum AdminCommand {
         /// Use no object store; the cluster must have no stream
         #[arg(long, env = "COPPICE_REMOVE", conflicts_with_all = ["destination", "local_retention", "take_over"])]
         remove: bool,
+        /// With --remove, leave the objects of deleted streams that this cluster cannot delete
+        #[arg(long, env = "COPPICE_KEEP_OBJECTS", conflicts_with = "destination")]
+        keep_objects: bool,
         #[command(flatten)]
         s3: super::backup::S3Options,
     },
@@ -202,11 +205,13 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
             };
             AdminRequest::SetStream { table, options }
         }
-        AdminCommand::SetStreamArchive { destination, local_retention, take_over, s3, remove: _ } => {
+        AdminCommand::SetStreamArchive { destination, local_retention, take_over, keep_objects, s3, remove: _ } => {
             let request = crate::runtime::stream_archive::StreamArchiveRequest {
-                destination: destination.map(|url| s3.build_location(url)).transpose()?,
+                destination: destination.map(|url| s3.build_stored_location(url)).transpose()?,
                 local_retention_seconds: local_retention.map(|retention| retention.as_secs()),
                 take_over,
+                keep_objects,
+                operation: Default::default(),
             };
             return print_confirmation(options, &request);
         }

@@ -27,8 +27,9 @@ pub struct S3Options {
     /// Let each node use and renew the AWS credentials of its environment, its pod or its instance
     #[arg(long, env = "COPPICE_S3_NODE_CREDENTIALS", conflicts_with = "s3_credentials_file")]
     s3_node_credentials: bool,
-    /// Server-side encryption to request for each upload [default: that of the bucket]
-    #[arg(long, env = "COPPICE_S3_ENCRYPTION", value_name = "TYPE", value_parser = ["AES256", "aws:kms"])]
+    /// Server-side encryption to request for each upload [default: unchanged, at first that of the bucket]
+    #[arg(long, env = "COPPICE_S3_ENCRYPTION", value_name = "TYPE")]
+    #[arg(value_parser = ["AES256", "aws:kms", S3Access::BUCKET_ENCRYPTION])]
     s3_encryption: Option<String>,
     /// Request the encryption aws:kms with this key
     #[arg(long, env = "COPPICE_S3_KMS_KEY_ID", value_name = "ID", conflicts_with = "s3_encryption")]
@@ -43,6 +44,11 @@ pub struct S3Options {
 
 impl S3Options {
     pub(super) fn build_location(&self, url: String) -> Result<Location> {
+        Ok(self.build_stored_location(url)?.inherit_encryption(None))
+    }
+
+    /// Leaves [`Location::inherit_encryption`] to the node, which knows the previous location.
+    pub(super) fn build_stored_location(&self, url: String) -> Result<Location> {
         if !url.starts_with("s3://") {
             return Ok(Location { url, s3_access: None });
         }
@@ -87,7 +93,7 @@ pub enum BackupCommand {
 pub fn run_backup_command(command: BackupCommand, client: &ClientOptions) -> Result<()> {
     let request = match command {
         BackupCommand::Start { destination, retention, s3 } => Request::BackupStart {
-            destination: s3.build_location(destination)?,
+            destination: s3.build_stored_location(destination)?,
             retention_seconds: retention.map(|retention| retention.as_secs()),
         },
         BackupCommand::Stop => Request::BackupStop,

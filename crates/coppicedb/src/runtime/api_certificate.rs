@@ -30,6 +30,16 @@ struct LoadedCertificate {
     loaded_at: SystemTime,
     /// The earliest expiry in the chain.
     expires_at: Option<SystemTime>,
+    /// The latest start of validity in the chain.
+    starts_at: Option<SystemTime>,
+    /// When the files that a reload has refused are read again.
+    retry_at: Option<SystemTime>,
+}
+
+impl LoadedCertificate {
+    fn is_valid_at(&self, time: SystemTime) -> bool {
+        self.starts_at.is_none_or(|start| start <= time) && self.expires_at.is_none_or(|expiry| time <= expiry)
+    }
 }
 
 fn load_certificate(
@@ -57,14 +67,16 @@ fn load_certificate(
         }
     };
     let parsed_chain = chain.iter().filter_map(|certificate| x509_cert::Certificate::from_der(certificate).ok());
-    let expires_at = parsed_chain.map(|parsed| parsed.tbs_certificate().validity().not_after.to_system_time()).min();
+    let validities = Vec::from_iter(parsed_chain.map(|parsed| *parsed.tbs_certificate().validity()));
+    let starts_at = validities.iter().map(|validity| validity.not_before.to_system_time()).max();
+    let expires_at = validities.iter().map(|validity| validity.not_after.to_system_time()).min();
     if let Some(expires_at) = expires_at.filter(|&expires_at| expires_at < now) {
         let expires_at = humantime::format_rfc3339_seconds(expires_at);
         tracing::warn!(%expires_at, "--tls-cert-file has expired, so clients refuse it; replace it and send SIGHUP");
     }
     let key = CertifiedKey::from_der(chain, private_key, &create_crypto_provider())
         .context("--tls-cert-file and --tls-key-file are not a certificate and its key")?;
-    Ok(LoadedCertificate { key: Arc::new(key), loaded_at: now, expires_at })
+    Ok(LoadedCertificate { key: Arc::new(key), loaded_at: now, expires_at, starts_at, retry_at: None })
 }
 
 #[derive(Debug)]
@@ -103,10 +115,22 @@ impl ApiCertificate {
         let loaded_at = self.lock_current().loaded_at;
         let is_renewal_due = matches!(self.source, CertificateSource::ClusterKey { .. })
             && !(loaded_at - DAY..loaded_at + RENEWAL_INTERVAL).contains(&now);
-        if !has_reload_request && !is_renewal_due {
+        let is_retry_due = self.lock_current().retry_at.take_if(|time| *time < now).is_some();
+        if !has_reload_request && !is_renewal_due && !is_retry_due {
             return;
         }
         match load_certificate(&self.source, self.cluster_key.as_ref(), now) {
+            Ok(certificate) if !certificate.is_valid_at(now) && self.lock_current().is_valid_at(now) => {
+                let mut current = self.lock_current();
+                let start = certificate.starts_at.filter(|&start| start > now);
+                current.retry_at = start.into_iter().chain(current.expires_at).min();
+                let [start, expiry] = [certificate.starts_at, certificate.expires_at]
+                    .map(|time| humantime::format_rfc3339_seconds(time.unwrap_or(now)));
+                tracing::error!(
+                    "the API port keeps its previous certificate while --tls-cert-file is not valid, which it is from \
+                     {start} to {expiry}"
+                );
+            }
             Ok(certificate) => {
                 *self.lock_current() = certificate;
                 tracing::info!("reloaded the certificate of the API port");
@@ -168,5 +192,36 @@ iW0eGfYJdSCI34QAvDAFdaCH5Oj0r24lBeNJQ00=
             certificate.reload_if_due(false, time);
             assert!(is_valid_at(time), "time={time:?}");
         }
+    }
+
+    #[test]
+    fn test_reload_replaces_a_valid_certificate_only_with_a_valid_one() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let (certificate_path, key_path) = (directory.path().join("api.pem"), directory.path().join("api.key"));
+        let cluster_key = ClusterKey::parse_text(&"01".repeat(32)).unwrap();
+        let authority = CertificateAuthority::from_cluster_key(&cluster_key).unwrap();
+        let write_files = |issued_at| {
+            let (certificate, key) = authority.issue_certificate(&["db1".into()], issued_at).unwrap();
+            std::fs::write(&certificate_path, certificate.pem()).unwrap();
+            std::fs::write(&key_path, key.serialize_pem()).unwrap();
+            certificate.der().clone()
+        };
+        let now = SystemTime::now();
+        let first = write_files(now);
+        let source =
+            CertificateSource::Files { certificate_path: certificate_path.clone(), key_path: key_path.clone() };
+        let certificate = ApiCertificate::from_source(source, None).unwrap();
+        let reload = |has_reload_request, time| {
+            certificate.reload_if_due(has_reload_request, time);
+            certificate.lock_current().key.cert[0].clone()
+        };
+        write_files(now - DAY * 1_000);
+        assert!(reload(true, now) == first, "the expired certificate is served");
+        let future = write_files(now + DAY * 100);
+        assert!(reload(true, now) == first, "the future certificate is served");
+        assert!(reload(false, now + DAY * 100) == future, "the future certificate is not served at its time");
+        // A node whose clock is far ahead must still take new files.
+        let last = write_files(now);
+        assert!(reload(true, now + DAY * 5_000) == last, "an invalid certificate is kept");
     }
 }

@@ -51,15 +51,37 @@ impl ObjectClient for NodeBackend {
     }
 }
 
-/// Sets the stream archive, or removes it if there is no `destination`.
+/// A field, because `deny_unknown_fields` would refuse the tag of a struct.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StreamArchiveOperation {
+    #[default]
+    SetStreamArchive,
+}
+
+/// Sets or removes the stream archive.
 #[derive(Serialize, Deserialize)]
-#[serde(tag = "operation", rename = "set_stream_archive")]
+#[serde(deny_unknown_fields)]
 pub struct StreamArchiveRequest {
+    pub operation: StreamArchiveOperation,
+    /// It is required. Only an explicit `null` removes the archive.
+    #[serde(deserialize_with = "Option::deserialize")]
     pub destination: Option<Location>,
     pub local_retention_seconds: Option<u64>,
     /// Makes this cluster the one that deletes expired objects, even if it can be a copy.
     #[serde(default)]
     pub take_over: bool,
+    /// Lets a removal leave the objects of deleted streams.
+    #[serde(default)]
+    pub keep_objects: bool,
+}
+
+async fn change_archive(backend: &NodeBackend, change: StreamArchiveChange) -> Result<(), AdminError> {
+    match backend.execute(ClientRequest::Catalog(CatalogRequest::ChangeStreamArchive(change))).await {
+        Ok(ClientResponse::Catalog(CatalogResponse::Invalid(reason))) => Err(AdminError::Refused(reason)),
+        Ok(_) => Ok(()),
+        Err(error) => Err(AdminError::Unavailable(error.to_string())),
+    }
 }
 
 pub async fn set_stream_archive(
@@ -68,8 +90,19 @@ pub async fn set_stream_archive(
 ) -> Result<Confirmation, AdminError> {
     let map = backend.get_cluster_map();
     let (change, message) = match request.destination {
-        None => (StreamArchiveChange::Remove, "the cluster has no stream archive".into()),
+        None if request.local_retention_seconds.is_some() || request.take_over => {
+            return Err(AdminError::Refused("local_retention_seconds and take_over require a destination".into()));
+        }
+        None => {
+            // While the cluster has a stream, the removal is refused, and must have no effect.
+            let archive = map.feeds.archive.iter().filter(|_| request.keep_objects && !map.feeds.has_streams());
+            for &feed_id in archive.flat_map(|archive| archive.deleted_generations.keys()) {
+                change_archive(backend, StreamArchiveChange::FinishDeletion(feed_id)).await?;
+            }
+            (StreamArchiveChange::Remove, "the cluster has no stream archive".into())
+        }
         Some(location) => {
+            let location = location.inherit_encryption(map.feeds.archive.as_ref().map(|archive| &archive.location));
             let marker_name = format_marker_name(map.cluster_id);
             // A new key must reach the objects of the old one. A marker in an empty directory would hide that it does not.
             let is_in_use = map.feeds.has_streams() && map.feeds.archive.is_some();
@@ -96,9 +129,26 @@ pub async fn set_stream_archive(
             )
         }
     };
-    match backend.execute(ClientRequest::Catalog(CatalogRequest::ChangeStreamArchive(change))).await {
-        Ok(ClientResponse::Catalog(CatalogResponse::Invalid(reason))) => Err(AdminError::Refused(reason)),
-        Ok(_) => Ok(Confirmation { message }),
-        Err(error) => Err(AdminError::Unavailable(error.to_string())),
+    change_archive(backend, change).await?;
+    Ok(Confirmation { message })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_only_an_explicit_null_destination_removes_the_archive() {
+        for (parameters, is_accepted) in [
+            (r#""local_retention_seconds":300"#, false),
+            (r#""Destination":{"url":"file:///a"}"#, false),
+            (r#""destination":{"url":"file:///a"},"local_retention":300"#, false),
+            (r#""destination":{"url":"file:///a"}"#, true),
+            // The command of release 0.2.0 sends this for `--remove`.
+            (r#""destination":null,"local_retention_seconds":null"#, true),
+        ] {
+            let text = format!(r#"{{"operation":"set_stream_archive",{parameters}}}"#);
+            assert_eq!(serde_json::from_str::<StreamArchiveRequest>(&text).is_ok(), is_accepted, "text={text}");
+        }
     }
 }

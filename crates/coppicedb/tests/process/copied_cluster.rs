@@ -289,6 +289,35 @@ fn test_copy_deletes_no_object_of_the_stream_archive_until_it_is_confirmed() {
 }
 
 #[test]
+fn test_stream_archive_is_removed_before_the_objects_of_deleted_streams_only_with_a_flag() {
+    let sandbox = Sandbox::new();
+    let format_command = |command: &str| format!("{command} --endpoint {}", sandbox.get_url(0));
+    let format_change = |name: &str| {
+        format_command(&format!("admin set-stream-archive --destination file://{}", sandbox.get_path(name).display()))
+    };
+    let _node = sandbox.spawn_node(0, &format!("--join {}", format_address(&sandbox, 0)));
+    wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+    sandbox.expect_success(&format_command("init"));
+    sandbox.expect_success(&format_change("archive"));
+    // Like an unmounted volume, it lets no deletion finish.
+    fs::rename(sandbox.get_path("archive"), sandbox.get_path("unmounted")).unwrap();
+    let mut definition = build_table_definition("items");
+    definition["StreamSpecification"] = json!({"StreamEnabled": true, "StreamViewType": "NEW_IMAGE"});
+    let mut client = create_client(&sandbox, 0);
+    client.call_operation("CreateTable", &definition).unwrap();
+    client.call_operation("DeleteTable", &json!({"TableName": "items"})).unwrap();
+    let removal = format_command("admin set-stream-archive --remove");
+    wait_until("the stream is deleted", || {
+        sandbox.run_command(&format_command("admin delete-streams items"));
+        let output = sandbox.run_command(&removal);
+        assert!(!output.status.success(), "the archive is removed");
+        String::from_utf8_lossy(&output.stderr).contains("the objects of deleted streams")
+    });
+    sandbox.expect_failure(&format_change("other"), "the objects of deleted streams");
+    sandbox.expect_success(&format!("{removal} --keep-objects"));
+}
+
+#[test]
 fn test_local_cluster_starts_on_another_port_after_a_failed_first_start() {
     let sandbox = Sandbox::new();
     let waiting_node = sandbox.spawn_node(0, &format!("--peer-listen {}", format_address(&sandbox, 6)));

@@ -153,3 +153,20 @@ fn test_rollback_to_the_start_of_a_backup_in_a_used_destination_is_unconfirmed()
         Ok(())
     });
 }
+
+#[test]
+fn test_backup_keeps_its_kms_key_when_its_access_key_changes() {
+    run_test(async |check| {
+        for (access_key_id, kms_key_id) in [("first", Some("alias/game".into())), ("second", None)] {
+            let access =
+                coppicedb_backup::S3Access { access_key_id: access_key_id.into(), kms_key_id, ..Default::default() };
+            let destination = coppicedb_backup::Location { s3_access: Some(access.into()), ..build_location() };
+            check.execute_request(Request::BackupStart { destination, retention_seconds: None }).await?;
+        }
+        check.wait_until_archived().await?;
+        check.wait_until_archived().await?;
+        let access = check.host.last_location.take().s3_access.context("the location has no key")?;
+        ensure!((&*access.access_key_id, access.kms_key_id.as_deref()) == ("second", Some("alias/game")));
+        Ok(())
+    });
+}
