@@ -39,9 +39,10 @@ fn check_manifest_is_written(timeout_seconds: u64, restarts_coordinator: bool, f
         |profile| profile.machine_count = 9,
         async move |check| {
             let machines = check.find_separate_point_log_quorum().await?;
+            // It reads the map of a random machine, so all must still run.
+            let coordinator = restarts_coordinator.then(|| check.find_coordinator()).transpose()?;
             machines.iter().for_each(|&index| check.simulation.get_world().stop_process(index, Termination::Crash));
-            if restarts_coordinator {
-                let coordinator = check.find_coordinator()?;
+            if let Some(coordinator) = coordinator {
                 check.simulation.get_world().stop_process(coordinator, Termination::Crash);
                 check.simulation.get_world().start_process(coordinator);
             }
