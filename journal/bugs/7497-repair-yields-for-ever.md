@@ -25,4 +25,5 @@ If every replica was damaged, the group then did not serve. A repair also stoppe
 The other jobs were read for the same fault. Snapshots, catch-up and cold scans have a minimum rate. Migrations, restores, backfills and expiry stop only while clients' writes are refused too.
 
 **Tests.** Seed 1370, three tests in `crates/replica/tests/cluster/repair.rs`, and `test_batch_writes_keep_a_minimum_rate_while_their_leader_stays_near_its_backlog`.
+The planted bugs `repair-yields-for-ever` and `needed-repair-yields` each fail one of those tests.
 Without the fix, no repair ended in 120 s and no batch write succeeded.

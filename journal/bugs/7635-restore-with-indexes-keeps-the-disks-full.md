@@ -20,6 +20,7 @@
 **Tests.** In the simulator, `test_restore_ends_although_full_disks_also_cause_a_backlog`, `test_restore_does_not_load_into_the_reserve_of_one_full_follower` and `test_restore_whose_index_entries_meet_full_disks_fails_and_deletes_its_tables`, which has a power loss.
 In `storage/tests/suite/faults.rs`, `test_deletion_replaces_a_checkpoint_that_does_not_fit`, `test_replicated_data_waits_for_a_checkpoint_below_the_disk_reserve` and `test_segments_that_a_burst_has_left_do_not_keep_the_disk_full`.
 In `store/tests/engine/space.rs`, `test_manifest_files_shrink_after_a_checkpoint_with_a_large_state` and `test_store_starts_on_a_full_volume_after_its_manifest_could_not_grow`.
+Six of the fixes are planted as bugs, and each fails its test.
 The independent test's case and its control pass on real processes. Its variant with volumes of 2.2 GB was not repeated.
 
 **A failure on the way.** The test of the replaced checkpoint first failed with the fix, because the in-memory engine charged a checkpoint for its buffer's memory, which includes deleted values. It now charges the entries, as the real store does.

@@ -99,6 +99,11 @@ pub trait LocalNode {
         false
     }
 
+    /// Returns whether the node's replica is the group's Raft leader, and has lost keys that every other voter has lost too.
+    fn leads_with_irreparable_loss(&self, _group_id: GroupId) -> bool {
+        false
+    }
+
     /// Returns the nodes that the node's replicas have as members of their groups.
     fn list_replica_peers(&self) -> BTreeSet<NodeId>;
 

@@ -248,6 +248,8 @@ pub(crate) enum Answer {
         description: NodeDescription,
         /// The groups that can be recovered from the node's replicas although those have lost keys.
         recoverable_group_ids: Vec<GroupId>,
+        /// Those of them that the node leads, and whose other voters have lost the same keys.
+        led_group_ids: Vec<GroupId>,
     },
     /// Replaces `Clock` since format version 10. `unix_time` has the full resolution, steps included.
     PreciseClock {

@@ -74,6 +74,10 @@ impl LocalNode for LocalView<'_> {
         build_recovery_effects(self.host, group_id, None).is_some()
     }
 
+    fn leads_with_irreparable_loss(&self, group_id: GroupId) -> bool {
+        self.host.leads_with_irreparable_loss(group_id)
+    }
+
     fn list_replica_peers(&self) -> BTreeSet<NodeId> {
         self.host.list_replica_peers()
     }

@@ -7,7 +7,7 @@ use serde::{Serialize, de::DeserializeOwned};
 /// Records that start with a `RecordKind`.
 pub(crate) const METADATA: Column = Column(0);
 /// Encoded items by key. It also has staged and not yet deleted ranges of migrations, which the group does not own.
-pub const ITEMS: Column = Column(1);
+pub const ITEMS: Column = coppicedb_protocol::ITEM_COLUMN;
 /// Intents and outcome markers by slot, as version 1 of the format stored them. A new leader moves them to the log.
 pub(crate) const SINGLE_INTENTS: Column = Column(2);
 /// The items of prepared puts, by the slot of their intent.

@@ -390,6 +390,8 @@ pub enum GroupError {
     TableDropped,
     /// The request may have been executed: leadership, the connection or the reply was lost.
     Unknown,
+    /// Every replica has lost an item of the request. It is sent from [`crate::LOST_ITEM_FORMAT_VERSION`] on.
+    ItemLost,
 }
 
 /// The result of a [`GroupRequest`].

@@ -34,6 +34,11 @@ pub enum Effect<K = Key, V = Bytes> {
     Move { source_column: Column, source_key: K, column: Column, key: K },
 }
 
+/// The column of a data group's items.
+pub const ITEM_COLUMN: Column = Column(1);
+/// From this format version on, a group serves its other items after every replica has lost some.
+pub const LOST_ITEM_FORMAT_VERSION: u32 = 10;
+
 /// A group's store on its leader.
 ///
 /// Writes are visible to reads at once. They collect in the open batch, which becomes one log entry at the end of a
@@ -70,6 +75,17 @@ pub trait GroupStore {
     /// Returns whether a read has failed. Its result was meaningless, and the node stops without the turn's output.
     fn has_failed(&self) -> bool {
         false
+    }
+
+    /// Returns whether every replica has lost some keys of [`ITEM_COLUMN`]. A read or a scan step that includes one fails.
+    fn has_lost_keys(&self) -> bool {
+        false
+    }
+
+    /// Returns the first range of lost keys, in `direction`, that overlaps `range`. A key that is such a range by itself
+    /// is known again once a write of it is applied.
+    fn find_lost_range(&self, _column: Column, _range: &KeyRange, _direction: Direction) -> Option<KeyRange> {
+        None
     }
 
     /// Returns whether a commit would need a full disk.

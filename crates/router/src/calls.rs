@@ -571,7 +571,7 @@ impl Calls {
                 }
                 self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
             }
-            GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull => {
+            GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull | GroupError::ItemLost => {
                 progress.refusal_count += 1;
                 progress.delay_count = progress.delay_count.max(3);
                 let max_count = if is_shed_batch_item(request, &error) { 2 } else { MAX_REFUSAL_COUNT };

@@ -414,8 +414,10 @@ impl Coordinator {
 
     /// Ends an attempt that can never commit, and starts another unless `error` is final.
     fn retry_transaction(&mut self, step: &mut Step<'_>, error: GroupError) -> Transition {
-        self.refusal_count +=
-            u32::from(matches!(error, GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull));
+        self.refusal_count += u32::from(matches!(
+            error,
+            GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull | GroupError::ItemLost
+        ));
         if step.now >= self.deadline || self.refusal_count >= MAX_REFUSAL_COUNT || error == GroupError::TableDropped {
             return self.finish_with_error(step, convert_error(&error, !self.are_earlier_tries_fenced));
         }

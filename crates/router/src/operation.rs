@@ -135,6 +135,7 @@ pub(crate) fn convert_error(error: &GroupError, has_earlier_try: bool) -> Client
         GroupError::Overloaded(overload) => return create_error(FailureCause::Overload(*overload)),
         GroupError::NotReady => "the leader of a replica group is waiting for the cluster map",
         GroupError::DiskFull => "a disk is full that the replica group needs for its majority",
+        GroupError::ItemLost => "an item is damaged on every replica; see `coppice admin recover-group`",
         GroupError::Contended => "other transactions held an item until the deadline",
     };
     create_error(reason.into())

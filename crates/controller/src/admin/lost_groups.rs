@@ -17,6 +17,8 @@ pub(crate) struct Survey {
     pub descriptions: Descriptions,
     /// The replicas from which a group can be recovered although they have lost keys.
     pub recoverable_replicas: BTreeSet<(NodeId, GroupId)>,
+    /// The Raft leader of each group whose voters have all lost the same items.
+    pub damaged_leaders: BTreeMap<GroupId, NodeId>,
 }
 
 /// The most recent replica of a group.
@@ -29,7 +31,13 @@ pub(crate) struct Survivor {
 
 /// Returns the survivor of each group without a leader, or why one of them cannot be recovered now. Every recovered data
 /// group needs an answer from all others, so none is recovered in that case.
-pub(crate) fn find_survivors(map: &ClusterMap, survey: &Survey) -> Result<BTreeMap<GroupId, Survivor>, String> {
+///
+/// A group that serves without some lost items is included, unless `group_ids` names only others.
+pub(crate) fn find_survivors(
+    map: &ClusterMap,
+    survey: &Survey,
+    group_ids: &BTreeSet<GroupId>,
+) -> Result<BTreeMap<GroupId, Survivor>, String> {
     let descriptions = &survey.descriptions;
     let leaders = find_leaders(descriptions);
     let groups = map.groups.values().filter(|group| group.is_active || group.id == GroupId::CONTROLLER);
@@ -37,7 +45,10 @@ pub(crate) fn find_survivors(map: &ClusterMap, survey: &Survey) -> Result<BTreeM
         Ok(survivor) => Ok((group.id, survivor)),
         Err(reason) => Err(format!("group_id={} has no leader, and {reason}", group.id)),
     };
-    let lost_groups = groups.filter(|group| !leaders.contains_key(&group.id));
+    let is_selected = |id| group_ids.is_empty() || group_ids.contains(&id);
+    let lost_groups = groups.filter(|group| {
+        !leaders.contains_key(&group.id) || (survey.damaged_leaders.contains_key(&group.id) && is_selected(group.id))
+    });
     let survivors = lost_groups.map(find_entry).collect::<Result<BTreeMap<_, _>, _>>()?;
     if !survivors.is_empty() {
         check_maps(map, descriptions, &survivors)?;
@@ -98,6 +109,10 @@ fn find_survivor(map: &ClusterMap, survey: &Survey, group: &GroupRecord) -> Resu
         Some((node.node_id, &node.replicas.iter().find(|replica| replica.group_id == group.id)?.survivor))
     });
     let mut replicas: Vec<_> = replicas.collect();
+    let damaged_leader = replicas.iter().find(|(node_id, _)| survey.damaged_leaders.get(&group.id) == Some(node_id));
+    if let Some(&(node_id, replica)) = damaged_leader {
+        return Ok(Survivor { node_id, last_position: replica.last_position, is_intact: false });
+    }
     let known_members = replicas.iter().flat_map(|(_, replica)| &replica.member_nodes);
     let mut silent_nodes: BTreeSet<_> = known_members.chain(&group.members).chain(&group.target_members).collect();
     silent_nodes

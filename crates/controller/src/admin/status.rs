@@ -83,8 +83,11 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         healthy_members.retain(|node_id| !full_members.contains(node_id));
         let mut leader_replicas =
             leader.and_then(|id| descriptions.get(&id)).into_iter().flat_map(|node| &node.replicas);
-        let is_stalled = leader_replicas.any(|replica| replica.group_id == record.id && replica.is_stalled);
-        let health = if record.is_active && (is_stalled || !has_quorum) {
+        let leader_replica = leader_replicas.find(|replica| replica.group_id == record.id);
+        let is_stalled = leader_replica.is_some_and(|replica| replica.is_stalled);
+        // No voter is healthy then, although they commit.
+        let has_lost_items = leader_replica.is_some_and(|replica| !replica.survivor.is_intact);
+        let health = if record.is_active && (is_stalled || !(has_quorum || has_lost_items)) {
             GroupHealth::Unavailable
         } else if healthy_members.len() < replica_count {
             GroupHealth::UnderReplicated

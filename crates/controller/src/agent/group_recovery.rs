@@ -74,7 +74,12 @@ impl RecoveryRun {
             (Phase::Survey(Some(survey)), _, Reply::Node(Answer::Description(description))) => {
                 survey.descriptions.insert(description.node_id, description);
             }
-            (Phase::Survey(Some(survey)), _, Reply::Node(Answer::Survivors { description, recoverable_group_ids })) => {
+            (
+                Phase::Survey(Some(survey)),
+                _,
+                Reply::Node(Answer::Survivors { description, recoverable_group_ids, led_group_ids }),
+            ) => {
+                survey.damaged_leaders.extend(led_group_ids.into_iter().map(|id| (id, description.node_id)));
                 survey
                     .recoverable_replicas
                     .extend(recoverable_group_ids.into_iter().map(|id| (description.node_id, id)));
@@ -140,8 +145,11 @@ impl Agent {
             Answer::Description(description) => {
                 let damaged_replicas = description.replicas.iter().filter(|replica| !replica.survivor.is_intact);
                 let group_ids = damaged_replicas.map(|replica| replica.group_id);
-                let recoverable_group_ids = group_ids.filter(|&id| node.can_recover_damaged_replica(id)).collect();
-                Answer::Survivors { description, recoverable_group_ids }
+                let recoverable_group_ids =
+                    Vec::from_iter(group_ids.filter(|&id| node.can_recover_damaged_replica(id)));
+                let mut led_group_ids = recoverable_group_ids.clone();
+                led_group_ids.retain(|&id| node.leads_with_irreparable_loss(id));
+                Answer::Survivors { description, recoverable_group_ids, led_group_ids }
             }
             answer => answer,
         }
@@ -230,7 +238,7 @@ impl Agent {
         if let Some(id) = run.group_ids.iter().find(|id| !map.groups.contains_key(id)) {
             return Err(AdminError::NotFound(format!("group_id={id} is not in the cluster")));
         }
-        let survivors = match find_survivors(map, survey) {
+        let survivors = match find_survivors(map, survey, &run.group_ids) {
             Ok(survivors) => survivors,
             Err(_) if now < run.deadline => {
                 self.forward_removals_to_replicas(&mut run, &survey.descriptions);

@@ -6,7 +6,7 @@ use coppicedb_protocol::LEDGER_TABLE_NAME;
 const NEXT_STEPS: &str = "\
 The age of those writes is not known. A transaction can lack its writes to those ranges, even if it is not listed.
 A running backup reports a gap, and starts a new base scan.
-Each recovered group has one replica until `coppice status --wait-healthy` passes.
+A recovered group can have only one replica until `coppice status --wait-healthy` passes.
 ";
 
 fn format_range(range: &UncertainRange) -> String {

@@ -101,7 +101,11 @@ fn format_unhealthy_groups(status: &ClusterStatus) -> String {
         lagging_members.retain(|id| {
             up_node_ids.contains(id) && !group.healthy_members.contains(id) && !group.full_members.contains(id)
         });
-        if group.leader.is_some() && !lagging_members.is_empty() {
+        // A leader that serves is unhealthy only if every replica has lost the same items.
+        if group.health == GroupHealth::UnderReplicated && group.leader.is_some_and(|id| lagging_members.contains(&id))
+        {
+            condition += ", with ITEMS that are damaged on every replica; write them again, or see `coppice admin recover-group`";
+        } else if group.leader.is_some() && !lagging_members.is_empty() {
             condition += &format!(", until node {} has caught up", join_values(&lagging_members));
         }
         if !group.waiting_for.is_empty() {

@@ -12,12 +12,12 @@ use std::{cell::RefCell, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 
-fn recover_groups(cluster: &mut Cluster, gateway: usize, accepts_data_loss: bool) -> AdminResult {
+pub fn recover_groups(cluster: &mut Cluster, gateway: usize, accepts_data_loss: bool) -> AdminResult {
     cluster.execute_admin_request(gateway, AdminRequest::RecoverGroups { group_ids: [].into(), accepts_data_loss })
 }
 
 #[track_caller]
-fn assert_refused(result: AdminResult, expected_text: &str) {
+pub fn assert_refused(result: AdminResult, expected_text: &str) {
     assert!(matches!(&result, Err(AdminError::Refused(text)) if text.contains(expected_text)), "result={result:?}");
 }
 

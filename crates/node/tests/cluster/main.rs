@@ -19,6 +19,7 @@ mod incomplete_rollbacks;
 mod known_issues;
 mod loaded_intents;
 mod lost_groups;
+mod lost_items;
 mod lost_ledger;
 mod memory;
 mod other_clusters;

@@ -8,7 +8,7 @@ mod bound;
 
 pub(crate) use bound::ExpiryBound;
 
-use crate::group::Group;
+use crate::group::{Group, skip_lost_items};
 use crate::layout::ITEMS;
 use crate::operations::Scheduler;
 use crate::timer::BACKGROUND_STEP_INTERVAL;
@@ -212,7 +212,7 @@ impl Expirer {
         if group.is_bulk_load_throttled(context.map, &start) {
             return RETRY_DELAY;
         }
-        let range = leaf_range.intersect(&scan.unread_range);
+        let range = skip_lost_items(context.store, leaf_range.intersect(&scan.unread_range));
         if !context.store.prepare_scan_step(ITEMS, &range, MAX_STEP_BYTES) {
             self.scan = Some(scan);
             return BACKGROUND_STEP_INTERVAL;

@@ -1,6 +1,6 @@
 //! The values of the feed keys that a group owns.
 
-use super::{Group, read_item};
+use super::{Group, is_item_lost, read_item};
 use crate::operations::BlockReason;
 use coppicedb_model::{Change, Item, Key, KeyRange, TableId};
 use coppicedb_protocol::{FeedValue, LeaderContext};
@@ -73,7 +73,10 @@ impl Group {
             let tombstone = FeedValue { version, payload: None }.to_item();
             if context.store.is_batch_full() || (!is_owned && self.migrations.overlaps(&KeyRange::from_key(&key))) {
                 tombstones.list_tombstone(version, key);
-            } else if is_owned && read_item(context.store, &key).as_ref() == Some(&tombstone) {
+            } else if is_owned
+                && !is_item_lost(context.store, &key)
+                && read_item(context.store, &key).as_ref() == Some(&tombstone)
+            {
                 tombstones.cover_due_tombstones(context.store);
                 self.apply_change(context, &key, Some(&tombstone), &Change::Delete);
                 context.counters.purged_tombstone_count += 1;

@@ -1,6 +1,6 @@
 //! Reads and writes of the items that a group owns.
 
-use super::Group;
+use super::{Group, stop_before_lost_item};
 use crate::layout::ITEMS;
 use crate::operations::BlockReason;
 use crate::tree::{Leaf, Usage};
@@ -29,6 +29,7 @@ impl Group {
     ) -> Result<(Key, Vec<(Key, Item)>), BlockReason> {
         let max_bytes = self.config.chunk_size_bytes;
         let range = self.find_owned_range(context, &build_scan(range.clone(), max_bytes))?;
+        let range = stop_before_lost_item(context.store, range, Direction::Forward)?;
         let mut items = Vec::new();
         let mut size_bytes = 0;
         let mut next_key = None;

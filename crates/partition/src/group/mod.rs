@@ -3,10 +3,12 @@
 mod capture;
 mod feed_values;
 mod items;
+mod lost_items;
 mod ownership;
 
 pub(crate) use capture::{AppliedChange, ChangeCause};
 pub(crate) use items::{build_scan, read_item};
+pub(crate) use lost_items::{ITEM_LOST, check_items_known, is_item_lost, skip_lost_items, stop_before_lost_item};
 pub(crate) use ownership::Purpose;
 
 use crate::change_log::ChangeLog;

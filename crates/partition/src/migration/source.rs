@@ -8,7 +8,7 @@ use super::throttle::Throttle;
 use super::{Activation, MigrationSource};
 use crate::layout::{ITEMS, RecordKind};
 use crate::timer::BACKGROUND_STEP_INTERVAL;
-use coppicedb_model::{Key, KeyRange, TableId};
+use coppicedb_model::{Direction, Key, KeyRange, TableId};
 use coppicedb_protocol::{Effect, GroupId, LeaderContext, LeaderOutput, MonotonicTime, Route, Timestamp, encode};
 use std::ops::Range;
 use std::time::Duration;
@@ -160,6 +160,9 @@ impl MigrationSource<'_> {
         }
         if self.migrations.overlaps(&range) {
             return Err("the leaf is already migrating".into());
+        }
+        if context.store.find_lost_range(ITEMS, &range, Direction::Forward).is_some() {
+            return Err("every replica has lost an item of the leaf".into());
         }
         if self.migrations.outgoing.len() >= MAX_OUTGOING_COUNT {
             return Err(format!("group_id={} already has {MAX_OUTGOING_COUNT} outgoing migrations", self.group_id));

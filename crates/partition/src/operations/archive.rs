@@ -3,7 +3,7 @@
 use super::pause::WritePause;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
 use crate::change_log::{ArchiveSettings, build_range_after};
-use crate::group::{AppliedChange, ChangeCause, Group, build_scan};
+use crate::group::{AppliedChange, ChangeCause, Group, build_scan, check_items_known};
 use crate::intents::IntentState;
 use crate::layout::{CHANGE_LOG, ITEMS, LEDGER_RECORDS};
 use crate::migration::MigrationSource;
@@ -197,6 +197,7 @@ impl<'a> Archiver<'a> {
             return Err(RETRY_LATER);
         }
         let item_count = items.iter().take_while(|(key, _)| self.group.tree.leaves.get(key).is_some()).count();
+        check_items_known(context.store, items[..item_count].iter().map(|(key, _)| key))?;
         for (index, (key, item)) in items[..item_count].iter().enumerate() {
             // The entries of indexes can be a hundred times as large as the request.
             if index > 0 && context.store.is_batch_full() && context.map.feeds.is_captured_key(key) {

@@ -9,7 +9,7 @@ use super::feed_waits::FeedWait;
 use super::hash_key_order::await_intents;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
 use crate::feed::build_queue_range;
-use crate::group::{ChangeCause, Group, build_scan};
+use crate::group::{ChangeCause, Group, build_scan, check_items_known};
 use crate::layout::{FEED_QUEUES, ITEMS};
 use crate::shape::Access;
 use coppicedb_model::{Key, KeyRange, TableId};
@@ -133,6 +133,7 @@ impl<'a> FeedExecutor<'a> {
     /// Checks that the retention of a stream can write the owned `key` now.
     fn check_stream_write(&mut self, context: &mut LeaderContext<'_>, key: &Key) -> Result<(), BlockReason> {
         self.group.check_ownership(context, [key], Purpose::Access)?;
+        check_items_known(context.store, [key])?;
         if context.map.feeds.get_feed(TableId::from_key(key)).and_then(|feed| feed.get_stream()).is_none() {
             return Err(BlockReason::Refusal(GroupError::NotReady));
         }
@@ -146,6 +147,7 @@ impl<'a> FeedExecutor<'a> {
         values: &mut Vec<(Key, FeedValue)>,
     ) -> Result<FeedResponse, BlockReason> {
         self.group.check_ownership(context, values.iter().map(|(key, _)| key), Purpose::Access)?;
+        check_items_known(context.store, values.iter().map(|(key, _)| key))?;
         // The entries of a load wait for the same disks as its items.
         let is_loading = |(key, _): &(Key, FeedValue)| {
             let feed = context.map.feeds.get_feed(TableId::from_key(key));

@@ -8,7 +8,7 @@ use super::evaluation::{PeakItemSize, SavedResults};
 use super::hash_key_order::HashKeyWait;
 use super::read::create_read_lock;
 use super::{BlockReason, Operation, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::Group;
+use crate::group::{Group, check_items_known};
 use crate::intents::{IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::shape::Access;
@@ -96,6 +96,7 @@ impl<'a> Preparer<'a> {
             // Like a conflict, this vote only ends the attempt.
             return Ok((GroupResponse::Vote(vote), Barrier::commit_through(0)));
         }
+        check_items_known(context.store, prepare.writes.iter().map(|write| &write.key))?;
         for write in &prepare.writes {
             self.group.check_feed_backlog(context.map, &write.key).map_err(BlockReason::Refusal)?;
         }

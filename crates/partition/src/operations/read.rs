@@ -4,7 +4,7 @@
 //! be acknowledged. Its barrier includes the entry that ended the intent.
 
 use super::{BlockReason, Purpose, TryResult, read_item};
-use crate::group::Group;
+use crate::group::{Group, check_items_known, stop_before_lost_item};
 use crate::layout::ITEMS;
 use crate::queue::Queues;
 use crate::queue::ReadLock;
@@ -121,6 +121,7 @@ impl<'a> Reader<'a> {
         priority: AttemptId,
     ) -> TryResult {
         self.group.check_ownership(context, keys, Purpose::Access)?;
+        check_items_known(context.store, keys)?;
         let is_locking = matches!(mode, ReadMode::Locking(_));
         let is_blocked = |key: &&Key| {
             self.group.intents.locks.is_locked(key)
@@ -182,7 +183,8 @@ impl<'a> Reader<'a> {
         let mut is_limit_reached = false;
         let (max_step_bytes, has_short_reply) = plan_scan_step(context, self.group, request);
         if !request.range.is_empty() {
-            let mut readable = self.group.find_owned_range(context, request)?;
+            let owned = self.group.find_owned_range(context, request)?;
+            let mut readable = stop_before_lost_item(context.store, owned, request.direction)?;
             let locked_key = self.group.intents.locks.find_locked_key(&readable, request.direction, arrival_ordinal);
             stop_before_key(&mut readable, locked_key.as_ref(), request.direction);
             let mut first_key = None;

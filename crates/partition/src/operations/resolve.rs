@@ -6,7 +6,7 @@
 
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
-use crate::group::{AppliedChange, ChangeCause, Group};
+use crate::group::{AppliedChange, ChangeCause, Group, ITEM_LOST};
 use crate::intents::{Intent, IntentRecord, IntentState};
 use crate::queue::Queues;
 use crate::tree::Usage;
@@ -44,7 +44,13 @@ impl<'a> Resolver<'a> {
     ) -> TryResult {
         self.group.check_ownership(context, keys, Purpose::Resolution)?;
         self.group.state.raise_high_water(context, timestamp);
+        let mut has_lost_item = false;
         for key in keys {
+            // That intent stays until a recovery of the group drops it.
+            if self.group.needs_lost_item(context, attempt, key) {
+                has_lost_item = true;
+                continue;
+            }
             // An update logs its whole item, so a transaction can need several entries. The other keys stay locked.
             if context.store.is_batch_full() && self.group.intents.locks.is_locked(key) {
                 return Err(BlockReason::FullBatch);
@@ -57,6 +63,9 @@ impl<'a> Resolver<'a> {
                 self.commit_budget.reserve_work(context.now, action.estimate_cost(current.as_ref()))?;
             }
             self.commit_intent(context, attempt, key, timestamp, current);
+        }
+        if has_lost_item {
+            return Err(ITEM_LOST);
         }
         // The client has its answer, and the items are unlocked in memory, so the entry can wait for other writes.
         Ok((GroupResponse::Done, Barrier { is_lazy: true, ..get_durable_barrier(context) }))

@@ -77,6 +77,7 @@ impl<'a> Writer<'a> {
             context.counters.repeated_write_count += 1;
             return Ok((response, get_durable_barrier(context)));
         }
+        let is_lost = self.group.check_lost_item_write(context, write)?;
         self.group.check_feed_backlog(context.map, key).map_err(BlockReason::Refusal)?;
         HashKeyWait::await_earlier_writes(hash_key_wait, context, self.group, std::slice::from_ref(write), None)?;
         let is_locked = self.group.intents.locks.is_locked(key);
@@ -86,8 +87,13 @@ impl<'a> Writer<'a> {
         {
             return Err(BlockReason::Items([key.clone()].into()));
         }
-        let current = read_item(context.store, key);
-        let result = self.budget.evaluate_write(context.now, &context.map.feeds, write, current.as_ref())?;
+        let current = if is_lost { None } else { read_item(context.store, key) };
+        let mut result = self.budget.evaluate_write(context.now, &context.map.feeds, write, current.as_ref())?;
+        if is_lost {
+            // The deletion of an absent item changes nothing.
+            result = result.map(|change| if matches!(change, Change::Keep) { Change::Delete } else { change });
+            self.group.invalidate_leaf_usage(context, key);
+        }
         let item_size = PeakItemSize::from_change(current.as_ref(), result.as_ref().unwrap_or(&Change::Keep));
         self.group.migrations.charge_write(key, item_size.encoded_bytes, context.now);
         context.counters.shared_write_count += u64::from(is_locked);

@@ -4,6 +4,7 @@
 //! the scan ends.
 
 use super::split::{ChildPlan, get_hash_boundary};
+use crate::group::skip_lost_items;
 use crate::layout::ITEMS;
 use crate::tree::{Leaf, LeafShape, Usage};
 use coppicedb_model::{Direction, Item, Key, KeyPosition, KeyRange, get_hash_prefix, get_next_key};
@@ -107,11 +108,11 @@ impl SplitKeyScan {
 
     /// Counts about `budget_bytes` more, and returns whether the scan has ended.
     pub(super) fn scan_step(&mut self, store: &mut dyn GroupStore, mut budget_bytes: usize) -> bool {
-        let unscanned = KeyRange { start: self.cursor.clone(), end: self.range.end.clone() };
+        let unscanned = skip_lost_items(store, KeyRange { start: self.cursor.clone(), end: self.range.end.clone() });
         if !store.prepare_scan_step(ITEMS, &unscanned, budget_bytes) {
             return false;
         }
-        self.cursor = self.range.end.clone();
+        self.cursor = unscanned.end.clone();
         let pause_key = store.scan_step(ITEMS, &unscanned, Direction::Forward, &mut |key, value| {
             self.count_item(key, Usage { size_bytes: Item::read_size_bytes(value) as i64, item_count: 1 });
             budget_bytes = budget_bytes.saturating_sub(key.len() + value.len());

@@ -51,7 +51,7 @@ impl ReplicaHost {
                     let group_id = replica.core.group_id;
                     tracing::error!(%group_id, "stored keys are damaged; copying them from another replica");
                     context.append_record(&Record::LoseRanges { store_id, ranges: ranges.clone() });
-                    replica.add_lost_ranges(context, ranges);
+                    replica.add_damaged_ranges(context, ranges);
                 }
             });
             let is_damaged = |store_id| !list_damaged_ranges(&damage, store_id).is_empty();

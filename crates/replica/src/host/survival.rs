@@ -30,11 +30,21 @@ impl ReplicaHost {
         }
     }
 
+    /// Returns whether the local replica is the group's Raft leader, and has lost keys that every other voter has lost too.
+    pub fn leads_with_irreparable_loss(&self, group_id: GroupId) -> bool {
+        self.replicas.get_replica(group_id).is_some_and(|replica| replica.leads_with_irreparable_loss())
+    }
+
     /// Makes the local replica the group's only voter, and logs `effects`. Writes that it lacks are lost. Does nothing
     /// unless its log still ends at `last_position` and the members that are not removed are no quorum. `effects` must
     /// delete the keys that it has lost.
+    ///
+    /// If [`Self::leads_with_irreparable_loss`], it logs `effects` as an ordinary entry instead, and changes no member.
     pub fn recover_group(&mut self, group_id: GroupId, last_position: (Term, LogIndex), effects: Vec<Effect>) {
         let Some(replica) = self.replicas.touch_replica(group_id) else { return };
+        if replica.leads_with_irreparable_loss() {
+            return replica.accept_loss(&mut self.context, effects);
+        }
         let status = replica.describe_survivor(&self.context);
         if status.last_position == last_position && status.lacks_quorum && !status.is_rejoining {
             replica.become_sole_voter(&mut self.context, effects);

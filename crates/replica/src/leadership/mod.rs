@@ -19,7 +19,7 @@ mod transfer;
 
 use std::collections::VecDeque;
 
-use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId, Term};
+use coppicedb_protocol::{Effect, LogIndex, MonotonicTime, NodeId, Term};
 use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
@@ -383,7 +383,7 @@ impl Leadership {
     /// Returns the time at which the open batch or paced data is due, or a quorum is late.
     pub fn finish_turn(&mut self, core: &mut Core, context: &mut Context) -> Option<MonotonicTime> {
         // A leader that does not serve yet still runs the rest: its first commit can need a snapshot or another leader.
-        if !self.is_serving && core.raft.apply_to_current_term() && core.is_intact() {
+        if !self.is_serving && core.raft.apply_to_current_term() && core.can_serve() {
             self.is_serving = true;
             self.needs_reconciliation = true;
             tracing::info!(group_id = %core.group_id, term = self.term, "leadership gained");
@@ -451,6 +451,24 @@ impl Leadership {
         append_entry(core, context, create_payload(index).to_entry());
         self.send_entries(core, true);
         Some(index)
+    }
+
+    /// Proposes `effects`, which delete the lost keys, also on a leader that does not serve. The overlay omits them, so
+    /// the caller must step down if it returns true.
+    pub fn propose_loss(&mut self, core: &mut Core, context: &mut Context, effects: Vec<Effect>) -> bool {
+        // An unapplied entry can have replaced a lost key.
+        let is_replaced = |(column, range)| self.overlay.has_version(column, &range);
+        if !core.raft.apply_to_current_term()
+            || self.transfer.is_some()
+            || core.raft.has_pending_conf()
+            || core.lost_ranges.iterate_ranges().any(is_replaced)
+        {
+            return false;
+        }
+        self.propose_batch(core, context);
+        append_entry(core, context, Payload::Effects(effects).to_entry());
+        self.send_entries(core, true);
+        true
     }
 }
 

@@ -14,6 +14,7 @@ use coppicedb_storage::{ScanExtent, ScanPriority, SpaceId, Storage, Visitor};
 use raft::eraftpb::Entry;
 
 use crate::log::Payload;
+use crate::lost_ranges::LostRanges;
 use crate::replica::Core;
 use crate::spaces::StoreId;
 
@@ -62,9 +63,20 @@ pub(crate) struct Overlay {
     /// The size of the open and the proposed batches.
     size_bytes: usize,
     read_dependency: LogIndex,
+    has_read_lost_key: bool,
 }
 
 impl Overlay {
+    pub fn has_read_lost_key(&self) -> bool {
+        self.has_read_lost_key
+    }
+
+    /// Returns whether an unapplied entry sets or deletes a single key of `range`.
+    pub fn has_version(&self, column: Column, range: &KeyRange) -> bool {
+        let versions = &self.columns[usize::from(column.0)].versions;
+        versions.iterate_range(&range.start, Excluded(&range.end)).next().is_some()
+    }
+
     pub fn has_open_batch(&self) -> bool {
         self.open_batch.size_bytes > 0
     }
@@ -144,6 +156,7 @@ impl Overlay {
 pub struct LeaderStore<'a> {
     overlay: &'a mut Overlay,
     storage: &'a mut Storage,
+    lost_ranges: &'a LostRanges,
     group_id: GroupId,
     store_id: StoreId,
     term: Term,
@@ -159,7 +172,7 @@ pub struct LeaderStore<'a> {
 
 impl<'a> LeaderStore<'a> {
     pub(crate) fn new(
-        core: &Core,
+        core: &'a Core,
         overlay: &'a mut Overlay,
         storage: &'a mut Storage,
         max_batch_bytes: usize,
@@ -174,6 +187,7 @@ impl<'a> LeaderStore<'a> {
         Self {
             overlay,
             storage,
+            lost_ranges: &core.lost_ranges,
             group_id,
             store_id,
             term,
@@ -201,6 +215,9 @@ impl<'a> LeaderStore<'a> {
             (version.value.clone(), version.index)
         } else if let Some(&(_, index)) = overlay.find_range_deletion(key) {
             (None, index)
+        } else if self.lost_ranges.contains_key(column, key) {
+            self.overlay.has_read_lost_key = true;
+            (None, 0)
         } else {
             (read_storage(self.storage, self.store_id.get_space(column), key), 0)
         }
@@ -229,7 +246,17 @@ impl GroupStore for LeaderStore<'_> {
     }
 
     fn has_failed(&self) -> bool {
-        self.storage.get_failure().is_some() || self.storage.get_damaged_read_count() != self.initial_damaged_read_count
+        self.storage.get_failure().is_some()
+            || self.storage.get_damaged_read_count() != self.initial_damaged_read_count
+            || self.overlay.has_read_lost_key
+    }
+
+    fn has_lost_keys(&self) -> bool {
+        !self.lost_ranges.is_empty()
+    }
+
+    fn find_lost_range(&self, column: Column, range: &KeyRange, direction: Direction) -> Option<KeyRange> {
+        self.lost_ranges.find_lost_range(column, range, direction)
     }
 
     fn get(&mut self, column: Column, key: &[u8]) -> Option<Bytes> {
@@ -256,6 +283,10 @@ impl GroupStore for LeaderStore<'_> {
         visitor: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Option<Key> {
         if range.is_empty() {
+            return None;
+        }
+        if self.lost_ranges.find_lost_range(column, range, Direction::Forward).is_some() {
+            self.overlay.has_read_lost_key = true;
             return None;
         }
         self.overlay.close_bundle(column, self.open_index);

@@ -41,7 +41,7 @@ impl Replica {
         if was_intact && !self.core.is_intact() {
             self.abandon_leadership(context);
         } else if !was_intact && self.core.is_intact() {
-            self.core.repair_checkpoint = context.storage.request_checkpoint();
+            self.repair_receiver.finish_repair(&mut self.core, context);
         }
     }
 

@@ -52,7 +52,7 @@ impl Replica {
             }
             Body::ResumeTokenResponse => _ = context.undelivered_tokens.remove(&(self.core.group_id, from)),
             Body::RepairRequest(request) => self.repair_sender.handle_request(from, *request),
-            Body::RepairChunk(chunk) => self.repair_receiver.handle_chunk(&self.core, from, chunk),
+            Body::RepairChunk(chunk) => self.repair_receiver.handle_chunk(&self.core, context, from, chunk),
             // This replica has voted in no later term, which is all that the leader needs to know.
             Body::Confirm { term, round } if !self.is_rejoining() && self.core.raft.term <= term => {
                 context.send_message(self.core.get_address(from), Body::ConfirmResponse { term, round }, NO_RECORD);

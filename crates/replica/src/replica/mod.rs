@@ -33,7 +33,7 @@ use crate::context::{Address, Context, NO_RECORD, PendingSync};
 use crate::identity::{CommittedState, Configuration, LogPosition, ReplicaId};
 use crate::leadership::{BarrierProgress, Leadership};
 use crate::log::{LogEntry, MemoryLog};
-use crate::lost_ranges::{ColumnRange, LostRanges};
+use crate::lost_ranges::{ColumnRange, LostRanges, is_single_key};
 use crate::message::{Body, RaftBody};
 use crate::records::{HardState, Record, ReplicaState, VoteFloors};
 use crate::spaces::StoreId;
@@ -50,6 +50,8 @@ pub(crate) struct Core {
     pub id: ReplicaId,
     pub store_id: StoreId,
     pub lost_ranges: LostRanges,
+    /// As of the last turn, the replica may serve although it has lost keys; see [`RepairReceiver::tolerates_loss`].
+    pub is_loss_tolerated: bool,
     /// A restart before this checkpoint is durable finds repaired keys lost again.
     pub repair_checkpoint: CheckpointId,
     pub raft: Raft,
@@ -65,9 +67,14 @@ pub(crate) struct Core {
 }
 
 impl Core {
-    /// Returns whether the store has no lost key. Otherwise only a repair may read it.
+    /// Returns whether the store has no lost key.
     pub fn is_intact(&self) -> bool {
         self.lost_ranges.is_empty()
+    }
+
+    /// Returns whether the replica would serve requests as the leader.
+    pub fn can_serve(&self) -> bool {
+        self.is_intact() || self.is_loss_tolerated
     }
 
     pub fn is_durably_intact(&self, context: &Context) -> bool {
@@ -178,6 +185,7 @@ impl Replica {
                 id,
                 store_id,
                 lost_ranges: LostRanges::default(),
+                is_loss_tolerated: false,
                 repair_checkpoint: CheckpointId(0),
                 raft,
                 spilled_log: SpilledLog::default(),
@@ -247,6 +255,7 @@ impl Replica {
     /// Ends any leadership at once, and tells a follower to campaign without waiting for its timeout.
     pub fn abandon_leadership(&mut self, context: &mut Context) {
         if let Some(leadership) = &self.leadership {
+            self.repair_receiver.is_lost_key_needed |= leadership.overlay.has_read_lost_key();
             leadership.request_campaign(&self.core, context);
             self.step_down(context);
         }
@@ -254,11 +263,25 @@ impl Replica {
 
     /// A running checksum could read the ranges after the storage has discarded them.
     pub fn add_lost_ranges(&mut self, context: &mut Context, ranges: Vec<ColumnRange>) {
-        if self.core.is_intact() {
+        if self.core.can_serve() {
             self.abandon_leadership(context);
         }
+        self.core.is_loss_tolerated = false;
         self.core.lost_ranges.add_ranges(ranges);
         self.checksums = Checksums::default();
+    }
+
+    /// Like [`Self::add_lost_ranges`], for ranges whose checkpointed values are damaged. A single key stays known if an
+    /// applied entry has written it since. After a restart, that entry is applied again.
+    pub fn add_damaged_ranges(&mut self, context: &mut Context, mut ranges: Vec<ColumnRange>) {
+        let Core { store_id, ref lost_ranges, .. } = self.core;
+        ranges.retain(|(column, range)| {
+            !is_single_key(range)
+                || lost_ranges.contains_key(*column, &range.start)
+                || !context.storage.pin_buffered_key(store_id.get_space(*column), &range.start)
+        });
+        self.core.repair_checkpoint = context.storage.request_checkpoint();
+        self.add_lost_ranges(context, ranges);
     }
 
     /// Logs Raft's changes, sends its messages and follows its change of role.
@@ -399,6 +422,7 @@ impl Replica {
             self.apply_entries(context);
         }
         self.repair_receiver.request_chunk(&self.core, context);
+        self.update_loss_tolerance(context);
         self.repair_sender.send_chunks(&self.core, context);
         self.advance_rejoin(context);
         let campaign_deadline = self.advance_election(context);

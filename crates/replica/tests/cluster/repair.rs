@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use coppicedb_model::{Direction, Key, KeyRange};
+use coppicedb_protocol::{Effect, GroupId, GroupStore, ITEM_COLUMN, LOST_ITEM_FORMAT_VERSION};
 use coppicedb_replica::ReplicaConfig;
 use coppicedb_storage::memory::MemoryDisk;
 
@@ -187,6 +190,55 @@ fn test_group_does_not_serve_after_every_replica_has_lost_a_key() {
     (0..3).for_each(|index| damage_keys(&mut cluster, index, 0));
     cluster.run_for(SECOND);
     assert_eq!(cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(GROUP).is_some()), None);
+}
+
+const DATA_GROUP: GroupId = GroupId(1);
+
+/// Returns a cluster in which every replica of [`DATA_GROUP`] has lost the item `key`.
+fn lose_item(key: &Key) -> Cluster {
+    let mut cluster = create_cluster();
+    cluster.create_group(DATA_GROUP, vec![0, 1, 2]);
+    cluster.wait_for_convergence();
+    let effect = Effect::Put { column: ITEM_COLUMN, key: key.clone(), value: Bytes::from("value") };
+    cluster.get_host(0).get_leader_store(DATA_GROUP).unwrap().write(effect);
+    cluster.run_for(SECOND);
+    (0..3).for_each(|index| _ = cluster.get_host(index).begin_checkpoint().unwrap());
+    cluster.run_for(SECOND);
+    for machine in &cluster.machines {
+        assert!(
+            machine.disk.damage_engine_range(1, |_, stored_key| *stored_key == **key) && machine.disk.scrub_engine()
+        );
+    }
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.find_leader(DATA_GROUP), None, "a node of an earlier format could not decode the refusals");
+
+    (0..3)
+        .for_each(|index| _ = cluster.get_host(index).get_storage_mut().raise_format_version(LOST_ITEM_FORMAT_VERSION));
+    cluster
+}
+
+#[test]
+fn test_leader_that_reads_a_lost_item_fails_and_does_not_serve_again() {
+    let key = Key::copy_from_slice(b"lost item");
+    for is_scan in [false, true] {
+        let mut cluster = lose_item(&key);
+        let mut failed_indexes = Vec::new();
+        while cluster.run_until(10 * SECOND, |cluster| cluster.find_leader(DATA_GROUP).is_some()).is_some() {
+            let index = cluster.find_leader(DATA_GROUP).unwrap();
+            assert!(!failed_indexes.contains(&index), "index={index}");
+            let mut store = cluster.get_host(index).get_leader_store(DATA_GROUP).unwrap();
+            assert!(store.get(ITEM_COLUMN, b"other item").is_none() && !store.has_failed());
+            if is_scan {
+                store.scan(ITEM_COLUMN, &KeyRange::ALL, Direction::Forward, &mut |_, _| true);
+            } else {
+                store.get(ITEM_COLUMN, &key);
+            }
+            assert!(store.has_failed());
+            cluster.get_host(index).abandon_leadership(DATA_GROUP);
+            failed_indexes.push(index);
+        }
+        assert!(!failed_indexes.is_empty());
+    }
 }
 
 /// Makes the logs of `indexes` lose a frame that precedes those of `run_later`, and restarts all machines.

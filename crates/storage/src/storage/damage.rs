@@ -4,6 +4,7 @@
 //! reports the range of keys, which it also finds by itself. The owner logs their loss, lets the engine discard the
 //! damaged data, and writes the range anew.
 
+use bytes::Bytes;
 use coppicedb_model::{Key, KeyRange};
 
 use crate::{CheckpointId, SpaceId, Storage};
@@ -67,6 +68,21 @@ impl Storage {
     /// record of its loss.
     pub fn discard_damaged_range(&mut self, id: DamageId) {
         self.engine.discard_damaged_range(id);
+    }
+
+    /// Deletes `key` such that no later write exposes its checkpointed value, not even an insertion and its deletion.
+    pub fn write_tombstone(&mut self, space: SpaceId, key: &[u8]) {
+        // The first deletion can merely cancel an insertion.
+        self.delete(space, key);
+        self.delete(space, key);
+    }
+
+    /// Returns whether a write buffer decides `key`. If so, its checkpointed value is never read again.
+    pub fn pin_buffered_key(&mut self, space: SpaceId, key: &[u8]) -> bool {
+        let Some(value) = self.layers.get_buffered(space, key).map(Option::<&Bytes>::cloned) else { return false };
+        self.write_tombstone(space, key);
+        value.inspect(|value| self.put(space, key, value));
+        true
     }
 
     /// Frees the space of the damaged store that this one has replaced, if there is one. Only the first call acts.
