@@ -16,6 +16,8 @@ mod operator;
 mod partial_partition;
 mod placement;
 mod profile;
+#[cfg(test)]
+mod remedy_tests;
 mod repairs;
 mod scale;
 mod scenario;

@@ -235,7 +235,11 @@ impl Agent {
 
     fn start_removal(&self, node_id: NodeId, shard_ids: Vec<NodeId>, descriptions: &Descriptions) -> StepResult {
         let dependent_group_count = count_dependent_groups(self.get_map(), descriptions, &shard_ids);
-        let unconfirmed_addresses = self.list_member_addresses(&shard_ids);
+        let mut unconfirmed_addresses = self.list_member_addresses(&shard_ids);
+        // A node that has yet to register is not in its own map, and can be the only one that answers.
+        if !self.get_map().nodes.contains_key(&self.config.node.id) {
+            unconfirmed_addresses.push(self.config.node.peer_address.clone());
+        }
         let targets = unconfirmed_addresses.iter().map(|to| Target::Node(to.clone(), Query::Remove(shard_ids.clone())));
         let targets = targets.collect();
         Ok(Step::Call(Operation::Remove { node_id, dependent_group_count, unconfirmed_addresses }, targets))

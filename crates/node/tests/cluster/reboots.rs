@@ -373,3 +373,19 @@ fn test_removal_of_a_lost_first_shard_spares_a_shard_that_has_yet_to_report_its_
     cluster.advance_time(10 * SECOND);
     assert_eq!(cluster.get_node(0).get_map().nodes[&shard_id].state, NodeState::Up);
 }
+
+#[test]
+fn test_removal_through_a_node_that_has_yet_to_register_is_not_lost() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let node_id = cluster.get_node(2).get_node_id();
+    cluster.crash_node(2);
+    cluster.advance_time(5 * SECOND);
+    cluster.add_node();
+    cluster.wait_until(|cluster| cluster.iterate_nodes().all(|(_, node)| node.get_map().cluster_id != 0));
+    (0..2).for_each(|index| cluster.crash_node(index));
+    let own_id = cluster.get_node(3).get_node_id();
+    assert!(!cluster.get_node(3).get_map().nodes.contains_key(&own_id));
+    cluster.execute_admin_request(3, AdminRequest::RemoveNode { node_id }).unwrap();
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.poll_until(|cluster| cluster.get_node(0).get_map().is_node_removed(node_id));
+}
