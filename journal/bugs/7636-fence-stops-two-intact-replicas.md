@@ -28,6 +28,16 @@ The check now counts a voter only if it has answered ever since the change was p
 **A gap in that fix.** The independent test of the operator's tools removed C and then started it, as `remove-node` advises. Replicas asked no member of a removed node, so its fence stayed.
 It answered heartbeats and was never checked, so its leader also changed no member for as long as it ran. Such a member is now asked too, and delays only the end of its own fence (`test_fenced_member_of_a_removed_node_counts_and_is_replaced`).
 
+**A regression beside release 0.2.0.** The same test trusted an upgraded A beside an old B, and C returned. A lifted its fence and kept C's replica, but B never lifts one. When A later crashed, B won elections and sent C nothing.
+Every frame names its sender's latest format version, so a replica knows whether another member runs that release. As a leader it then replaces the members whose fences it has lifted, as soon as its quorum can do without them.
+The first attempt kept the fence unless the quorum needed that member, but B is usually still rejoining at that moment.
+Doing so throughout format version 9 was rejected, because it would bring bug 594 back to clusters without an old node. The lifted fences are only in memory. If A restarts before the replacement, or C leads, B keeps its fence until it is upgraded.
+The tests are `test_leader_replaces_a_fenced_voter_beside_a_member_whose_release_keeps_its_fences` and its neighbour.
+
+**Five voters (open).** With two fenced members of which one returns, three intact replicas of five do not serve, since the fences are lifted together. That rule stays: the silent member can lead a later term if the claim was wrong.
+But `status` named no cause. It now shows the group as waiting for the silent member, and both starting and removing that one end the wait (`test_status_names_the_absent_member_that_keeps_another_one_fenced`).
+`test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members` is expected to fail. A repeated `trust-disk` could lift such a fence, but that was not tried.
+
 ## An interrupted boot made `trust-disk` refuse a current disk
 
 **Cause.** A rejoin sent its new generation before the record was synced. After another power loss, the next boot had the same count with another random suffix. In one case of two that was lower, so a peer declared the disk outdated.

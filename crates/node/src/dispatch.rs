@@ -32,7 +32,8 @@ impl Node {
     }
 
     pub(crate) fn handle_header(&mut self, received: ReceivedHeader) -> Origin {
-        let Header { clock, history, cluster_id, format_version, incarnation, .. } = received.get_header();
+        let Header { clock, history, cluster_id, format_version, latest_format_version, incarnation, .. } =
+            received.get_header();
         let is_from_grid = received.is_from_grid();
         let format_version = format_version.into();
         if cluster_id == self.map.cluster_id && cluster_id != 0 {
@@ -43,6 +44,7 @@ impl Node {
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
         origin.is_admitted = self.peers.rollbacks.observe_frame(node_id, incarnation);
         self.clock.observe_timestamp(clock);
+        self.host.observe_peer_release(node_id, latest_format_version.into());
         self.handle_network_events();
         self.router.observe_frame(node_id);
         // A pull would dial the sender, and the controller's leader has each version first. The relay pulls it instead.

@@ -88,6 +88,10 @@ pub(crate) struct Context {
     pub undelivered_tokens: BTreeSet<(GroupId, ReplicaId)>,
     /// See [`crate::ReplicaHost::trust_disk`].
     pub fenced_replicas: BTreeSet<(GroupId, ReplicaId)>,
+    /// The fences that this process has lifted.
+    pub lifted_fences: BTreeSet<(GroupId, ReplicaId)>,
+    /// The peers whose release never lifts a fence.
+    pub permanent_fence_nodes: BTreeSet<NodeId>,
     /// See [`crate::ReplicaHost::set_entry_interval`].
     pub entry_interval: Duration,
 
@@ -131,6 +135,8 @@ impl Context {
             is_shutting_down: false,
             undelivered_tokens: BTreeSet::new(),
             fenced_replicas: BTreeSet::new(),
+            lifted_fences: BTreeSet::new(),
+            permanent_fence_nodes: BTreeSet::new(),
             entry_interval: Duration::ZERO,
             outbox: Outbox::default(),
             pending_syncs: VecDeque::new(),
@@ -193,6 +199,18 @@ impl Context {
 
     pub fn is_fenced(&self, group_id: GroupId, id: ReplicaId) -> bool {
         self.fenced_replicas.contains(&(group_id, id))
+    }
+
+    /// Returns whether this process has lifted a fence of `id` that another member of `configuration` can have too, and
+    /// never lifts. As a leader, that member would send nothing to `id` until it is replaced.
+    pub fn is_fenced_permanently(&self, group_id: GroupId, id: ReplicaId, configuration: &Configuration) -> bool {
+        let was_fenced = |id| self.lifted_fences.contains(&(group_id, id));
+        was_fenced(id)
+            && configuration.iterate_members().any(|other_id| {
+                self.permanent_fence_nodes.contains(&other_id.get_node_id())
+                    && !was_fenced(other_id)
+                    && !self.cluster.is_removed(other_id)
+            })
     }
 
     /// Sends `body` once every record so far is synced.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use coppicedb_protocol::{GroupId, decode_stored, encode};
+use coppicedb_protocol::{GroupId, NodeId, decode_stored, encode};
 
 use super::ReplicaHost;
 use crate::identity::ReplicaId;
@@ -19,6 +19,8 @@ const SHARED_TOKENS_RECORD_KEY: &str = "shared-resume-tokens";
 /// The node record that exists from a peer's proof that the disk is old until the end of the rejoin.
 const OUTDATED_RECORD_KEY: &str = "outdated-disk";
 /// The node record with the replicas whose acknowledgments this node does not count.
+/// The releases that support this format version lift their fences.
+const LIFTED_FENCES_FORMAT_VERSION: u32 = 10;
 const FENCES_RECORD_KEY: &str = "fenced-replicas";
 
 /// Why an operator cannot declare a disk current.
@@ -145,6 +147,15 @@ impl ReplicaHost {
         }
     }
 
+    /// Notes the latest format version that the release of `node_id` supports.
+    pub fn observe_peer_release(&mut self, node_id: NodeId, latest_format_version: u32) {
+        if latest_format_version < LIFTED_FENCES_FORMAT_VERSION {
+            self.context.permanent_fence_nodes.insert(node_id);
+        } else {
+            self.context.permanent_fence_nodes.remove(&node_id);
+        }
+    }
+
     /// Asks the fenced members for their logs, and lifts the fences that are needless.
     pub(super) fn check_fences(&mut self) {
         let group_ids: BTreeSet<_> = self.context.fenced_replicas.iter().map(|&(group_id, _)| group_id).collect();
@@ -154,6 +165,7 @@ impl ReplicaHost {
             for id in replica.check_fences(&mut self.context) {
                 tracing::info!(%group_id, member = %id.get_node_id(), "fence lifted");
                 self.context.fenced_replicas.remove(&(group_id, id));
+                self.context.lifted_fences.insert((group_id, id));
             }
         }
         if self.context.fenced_replicas.len() < previous_count {

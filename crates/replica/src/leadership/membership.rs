@@ -66,6 +66,7 @@ impl Leadership {
         let is_lost = |id| {
             context.cluster.is_removed(id)
                 || self.is_lost_by_fence(context, id)
+                || context.is_fenced_permanently(core.group_id, id, current)
                 || self.find_member(id).is_some_and(|member| member.is_missing)
         };
         let useless_members = self

@@ -11,6 +11,9 @@
 
 use std::collections::BTreeMap;
 
+use coppicedb_protocol::NodeId;
+use raft::INVALID_ID;
+
 use super::Replica;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::{LogPosition, ReplicaId};
@@ -45,6 +48,18 @@ impl Replica {
         (last.term == own_last.term && last.index <= own_last.index)
             || (last.index >= self.core.get_log().get_base_index()
                 && self.core.raft.raft_log.match_term(last.index, last.term))
+    }
+
+    /// Returns the nodes of the silent members that keep an answering one fenced, while the group does not serve.
+    pub(super) fn list_fence_blockers(&self, context: &Context) -> Vec<NodeId> {
+        let is_serving = (self.leadership.as_ref())
+            .map_or(self.core.raft.leader_id != INVALID_ID, |leadership| leadership.is_serving);
+        let Some(check) = self.fence_check.as_ref().filter(|check| !is_serving && !check.reports.is_empty()) else {
+            return Vec::new();
+        };
+        let mut ids = self.list_fenced_members(context);
+        ids.retain(|&id| !check.reports.contains_key(&id) && !context.cluster.is_removed(id));
+        ids.into_iter().map(ReplicaId::get_node_id).collect()
     }
 
     /// Returns the members whose fences can be lifted, or else asks them again. Call it at each tick.

@@ -1,5 +1,7 @@
 //! Rejoins that end without a member's report, by a resume token or on an operator's word.
 
+use std::collections::BTreeSet;
+
 use coppicedb_protocol::{Column, Effect, GroupStore};
 use coppicedb_replica::{DiskObjection, ReplicaConfig, Role};
 use coppicedb_storage::memory::DiskImage;
@@ -420,6 +422,74 @@ fn test_leader_keeps_a_fenced_voter_that_follows_it() {
     cluster.start_machine(1);
     cluster.verify_groups();
     assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1, "only its first snapshot");
+}
+
+#[test]
+fn test_leader_replaces_a_fenced_voter_beside_a_member_whose_release_keeps_its_fences() {
+    let mut cluster = create_cluster(3);
+    let node_id = cluster.machines[1].node_id;
+    cluster.get_host(0).observe_peer_release(node_id, 9);
+    fence_the_third_member(&mut cluster);
+    cluster.run_for(SECOND / 10);
+    cluster.network.cut_links.clear();
+    cluster.run_for(3 * SECOND);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 2);
+}
+
+#[test]
+fn test_needed_voter_is_replaced_after_the_return_of_a_member_whose_release_keeps_its_fences() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    lose_the_peer_of_a_trusted_disk(&mut cluster);
+    let node_id = cluster.machines[1].node_id;
+    cluster.get_host(0).observe_peer_release(node_id, 9);
+    cluster.start_machine(2);
+    cluster.write_durably(GROUP);
+    let snapshot_count = cluster.get_host(2).get_statistics().installed_snapshot_count;
+    cluster.start_machine(1);
+    cluster.run_for(5 * SECOND);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, snapshot_count + 1);
+}
+
+/// Returns five voters, of which machines 0 and 1 are trusted, machine 3 has returned, and machines 2 and 4 are down.
+fn start_one_of_two_fenced_members() -> Cluster {
+    let mut cluster = create_five_voters_without_a_zone();
+    cluster.write_durably(GROUP);
+    (0..3).for_each(|index| reboot_machine(&mut cluster, index));
+    cluster.run_for(2 * SECOND);
+    (0..2).for_each(|index| assert_eq!(cluster.get_host(index).trust_disk(), Ok(vec![GROUP])));
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    cluster.start_machine(3);
+    cluster.run_for(5 * SECOND);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "known issue 636")]
+fn test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members() {
+    let mut cluster = start_one_of_two_fenced_members();
+    cluster.run_for(10 * SECOND);
+    assert!((0..2).all(|index| cluster.get_status(index, GROUP).unwrap().awaited_nodes.is_empty()), "known issue 636");
+    cluster.write_durably(GROUP);
+}
+
+#[test]
+fn test_status_names_the_absent_member_that_keeps_another_one_fenced() {
+    let mut cluster = start_one_of_two_fenced_members();
+    let node_id = cluster.machines[4].node_id;
+    for _ in 0..30 {
+        let statuses = (0..2).map(|index| cluster.get_status(index, GROUP).unwrap());
+        let awaited_nodes = BTreeSet::from_iter(statuses.flat_map(|status| status.awaited_nodes));
+        assert_eq!(awaited_nodes, [node_id].into());
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.remove_node(node_id);
+    cluster.write_durably(GROUP);
 }
 
 #[test]
