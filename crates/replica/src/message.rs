@@ -21,6 +21,12 @@ pub(crate) type Incarnation = u32;
 /// Grows with each rejoin of a data directory: their number in the high half, and a random low half.
 pub(crate) type Generation = u64;
 
+/// The `window_bytes` of a member whose disk space is exhausted. It accepts entries only while it is needed, and then at
+/// any rate. A leader of release 0.2.0 reads this and the next value as a window without a limit.
+pub(crate) const EXHAUSTED_WINDOW_BYTES: u32 = u32::MAX - 1;
+/// The same, if the member also requests a snapshot, which lets it delete its store.
+pub(crate) const SNAPSHOT_REQUEST_WINDOW_BYTES: u32 = u32::MAX;
+
 /// A message between two nodes about one group. It may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaMessage {
@@ -161,6 +167,7 @@ pub(crate) enum RaftBody {
         /// The sender's storage or budget has no capacity for bulk writes.
         is_busy: bool,
         /// Set while the sender's write buffer is at its limit: the uncommitted bytes that a leader which needs it may have.
+        /// See also [`EXHAUSTED_WINDOW_BYTES`].
         window_bytes: Option<u32>,
     },
     Vote {

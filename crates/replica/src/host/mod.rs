@@ -5,6 +5,7 @@
 mod damage;
 mod disk_proofs;
 mod dispatch;
+mod exhaustion;
 pub(crate) mod exports;
 mod generations;
 mod imports;
@@ -96,6 +97,7 @@ pub struct ReplicaHost {
     replicas: Replicas,
     imports: imports::Imports,
     oversized_copies: oversized_copies::OversizedCopies,
+    snapshot_requests: exhaustion::SnapshotRequests,
     /// Damaged ranges, each with the last record of its loss.
     unsynced_damage: VecDeque<(LogSequence, DamagedRange)>,
     timers: BinaryHeap<Reverse<(MonotonicTime, GroupId)>>,
@@ -135,6 +137,7 @@ impl ReplicaHost {
             replicas,
             imports: Default::default(),
             oversized_copies: Default::default(),
+            snapshot_requests: Default::default(),
             unsynced_damage: VecDeque::new(),
             timers: BinaryHeap::new(),
             next_tick: now,
@@ -457,6 +460,7 @@ impl ReplicaHost {
         self.limit_spilled_logs();
         self.clear_outdated_mark();
         self.tick_imports();
+        self.tick_snapshot_requests();
         self.expire_exports();
     }
 

@@ -349,9 +349,13 @@ impl Leadership {
         context.send_message(core.get_address(id), Body::Raft { term: core.raft.term, body }, core.term_sequence);
     }
 
+    fn iterate_log_readers(&self, core: &Core) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !self.grants_snapshot_request(core, member))
+    }
+
     /// Returns the index up to which no snapshot and no member needs entries that are still in memory or spilled.
     fn get_compactable_index(&self, core: &Core) -> LogIndex {
-        let members = self.members.iter().filter(|member| !core.is_intact() || !member.needs_snapshot(core));
+        let members = self.iterate_log_readers(core).filter(|member| !core.is_intact() || !member.needs_snapshot(core));
         let member_indexes = members.map(|member| get_matched_index(core, member.id));
         let resume_indexes = self.snapshots.iter().filter_map(SnapshotSender::get_retained_index);
         let resume_indexes = resume_indexes.filter(|&index| index >= core.get_retained_base_index());
@@ -371,7 +375,7 @@ impl Leadership {
 
     /// Returns the index up to which no running snapshot and no live member reads entries from memory.
     pub fn get_evictable_index(&self, core: &Core) -> LogIndex {
-        let member_indexes = self.members.iter().filter(|member| member.is_live).filter_map(|member| {
+        let member_indexes = self.iterate_log_readers(core).filter(|member| member.is_live).filter_map(|member| {
             let progress = core.raft.prs().get(member.id.0)?;
             (progress.next_idx > core.get_log().get_base_index()).then_some(progress.matched)
         });

@@ -1,8 +1,10 @@
 //! Limits a leader's writes to the rate of a follower whose write buffer is at its limit, while a commit needs that one.
+//! Also decides when a commit needs a follower whose disk space is exhausted.
 
 use super::{Leadership, Member};
 use crate::context::Context;
 use crate::identity::ReplicaId;
+use crate::message::{EXHAUSTED_WINDOW_BYTES, SNAPSHOT_REQUEST_WINDOW_BYTES};
 use crate::replica::Core;
 
 impl Leadership {
@@ -12,11 +14,24 @@ impl Leadership {
         core.get_configuration().has_quorum(|id| !is_paced(id) && self.is_in_sync(core, id))
     }
 
-    /// Returns whether `id` should accept entries although its write buffer is at its limit.
+    /// Returns whether `id` should accept entries although it has reported a window.
     pub(super) fn needs_paced_member(&self, core: &Core, id: ReplicaId) -> bool {
-        self.find_member(id).is_some_and(|member| member.window_bytes.is_some())
-            && core.get_configuration().is_voter(id)
-            && !self.has_unpaced_quorum(core)
+        let Some(window_bytes) = self.find_member(id).and_then(|member| member.window_bytes) else { return false };
+        let configuration = core.get_configuration();
+        // What an exhausted member has missed may not fit, so any voters that are in sync are preferred.
+        let is_replaceable = window_bytes >= EXHAUSTED_WINDOW_BYTES
+            && !self.is_in_sync(core, id)
+            && configuration.has_quorum(|other_id| self.is_in_sync(core, other_id));
+        configuration.is_voter(id) && !is_replaceable && !self.has_unpaced_quorum(core)
+    }
+
+    /// Returns whether `member` has requested a snapshot, and a quorum of other members has the whole store. The log is
+    /// then not retained for it.
+    pub(super) fn grants_snapshot_request(&self, core: &Core, member: &Member) -> bool {
+        let has_store = |id| id != member.id && self.is_in_sync(core, id) && self.is_intact(core, id);
+        member.is_live
+            && member.window_bytes == Some(SNAPSHOT_REQUEST_WINDOW_BYTES)
+            && core.get_configuration().has_quorum(has_store)
     }
 
     /// Returns the size of unapplied writes above which the leader refuses further ones.

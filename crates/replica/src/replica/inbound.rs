@@ -92,7 +92,7 @@ impl Replica {
                 if previous.index.saturating_add(entries.len() as u64) < *commit_index && size_bytes > 0 {
                     context.catch_up.charge_entries(&context.config, JobKind::CatchUp, size_bytes, context.now);
                 }
-                context.admit_bytes(size_bytes) || (self.is_needed && context.admit_bytes_for_quorum(size_bytes))
+                self.admit_entries(context, size_bytes)
             }
             RaftBody::AppendResponse { index, rejection_hint } => {
                 *index <= last.index
@@ -104,7 +104,7 @@ impl Replica {
                         return Some(Verdict::DiskContradicted);
                     }
                     self.compactable_index = *compactable_index;
-                    self.is_needed = *is_needed;
+                    self.set_needed(*is_needed);
                 }
                 if !is_current {
                     *matched_index = 0;

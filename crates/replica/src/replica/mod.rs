@@ -5,6 +5,7 @@
 
 mod apply;
 mod election;
+mod exhaustion;
 mod fences;
 mod inbound;
 mod reconfiguration;
@@ -22,6 +23,7 @@ use coppicedb_storage::{CheckpointId, LogSequence};
 use raft::eraftpb::HardState as RaftHardState;
 use raft::{INVALID_ID, StateRole};
 
+use self::exhaustion::ExhaustionState;
 use self::fences::FenceCheck;
 pub(crate) use self::inbound::Verdict;
 use self::repair::{RepairReceiver, RepairSender};
@@ -151,8 +153,9 @@ pub(crate) struct Replica {
     reported_leader_id: u64,
     /// The index up to which no member needs log entries, as the leader last announced it.
     compactable_index: LogIndex,
-    /// The leader's last heartbeat said that it cannot commit without this replica, whose write buffer is at its limit.
+    /// The leader's last heartbeat said that it cannot commit without this replica, which has reported a window.
     is_needed: bool,
+    exhaustion: ExhaustionState,
 }
 
 impl Replica {
@@ -215,6 +218,7 @@ impl Replica {
             reported_leader_id: INVALID_ID,
             compactable_index: 0,
             is_needed: false,
+            exhaustion: ExhaustionState::default(),
         }
     }
 
@@ -297,8 +301,7 @@ impl Replica {
                 // A sole voter leads before its term is synced.
                 RaftBody::Append { .. } => self.core.term_sequence,
                 RaftBody::HeartbeatResponse { can_lead, is_intact, is_full, is_busy, window_bytes } => {
-                    *window_bytes =
-                        context.storage.is_buffer_limit_exceeded().then(|| context.quorum_allowance.get_window_bytes());
+                    *window_bytes = self.report_window_bytes(context);
                     *is_busy = context.catch_up.is_paused(context.now)
                         || context.storage.is_near_backlog()
                         || context.storage.get_health().is_backlogged;

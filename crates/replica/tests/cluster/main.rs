@@ -3,6 +3,7 @@
 mod bulk_pacing;
 mod concurrent_moves;
 mod disk_proofs;
+mod exhausted_disks;
 mod file_copies;
 mod harness;
 mod member_health;

@@ -90,6 +90,14 @@ impl Storage {
         self.disk_usage.free_bytes < self.disk_usage.limit_reserve(self.config.reserved_disk_bytes)
     }
 
+    /// Returns whether a checkpoint of the buffered writes would leave less than a quarter of the disk reserve. That
+    /// quarter is for the log record, the checkpoint and the merge of a deletion.
+    pub fn is_space_exhausted(&self) -> bool {
+        let pending_bytes = self.measure_write_buffers() + self.log_writer.get_unsynced_bytes();
+        let deletion_bytes = self.disk_usage.limit_reserve(self.config.reserved_disk_bytes) / 4;
+        self.is_below_disk_reserve() && self.disk_usage.free_bytes < pending_bytes + deletion_bytes
+    }
+
     /// Returns whether the node should admit client writes. Cheap enough to call for each request.
     pub fn get_health(&self) -> StorageHealth {
         StorageHealth {

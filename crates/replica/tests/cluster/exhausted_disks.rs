@@ -1,0 +1,140 @@
+//! A follower whose disk fills while the other voters have space. All times are virtual.
+
+use bytes::Bytes;
+use coppicedb_model::{Key, KeyRange};
+use coppicedb_protocol::{Column, Effect, GroupId, GroupStore};
+use coppicedb_replica::ReplicaConfig;
+
+use crate::harness::{Cluster, GROUP, MILLISECOND, SECOND};
+
+const COLUMN: Column = Column(9);
+const VALUE_BYTES: usize = 64 << 10;
+/// The disk of machine 2 holds fewer than 512 values.
+const CAPACITY_BYTES: u64 = 32 << 20;
+
+fn create_cluster(log_memory_bytes: usize) -> Cluster {
+    let cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes, ..Default::default() });
+    cluster.machines[2].disk.set_capacity(CAPACITY_BYTES);
+    cluster
+}
+
+fn write_effect(cluster: &mut Cluster, group_id: GroupId, effect: Effect) {
+    cluster.get_host(0).get_leader_store(group_id).unwrap().write(effect);
+    cluster.write_durably(group_id);
+}
+
+fn write_values(cluster: &mut Cluster, value_count: u32) {
+    let value = Bytes::from(vec![0; VALUE_BYTES]);
+    for index in 0..value_count {
+        let key = Key::copy_from_slice(&index.to_be_bytes());
+        write_effect(cluster, GROUP, Effect::Put { column: COLUMN, key, value: value.clone() });
+        cluster.run_for(20 * MILLISECOND);
+    }
+}
+
+fn delete_values(cluster: &mut Cluster) {
+    write_effect(cluster, GROUP, Effect::DeleteRange { column: COLUMN, range: KeyRange::ALL });
+}
+
+fn restart_follower(cluster: &mut Cluster) {
+    cluster.kill_process(2);
+    cluster.start_machine(2);
+}
+
+#[track_caller]
+fn assert_follower_recovers(cluster: &mut Cluster) {
+    let elapsed = cluster.run_until(120 * SECOND, |cluster| {
+        let host = cluster.get_host(2);
+        host.is_intact() && !host.get_storage().get_health().is_full && cluster.is_replicated()
+    });
+    assert!(
+        elapsed.is_some(),
+        "the follower has not recovered: used_bytes={}",
+        cluster.machines[2].disk.get_used_bytes()
+    );
+    cluster.cycle_power();
+    cluster.verify_groups();
+}
+
+#[test]
+fn test_follower_frees_its_full_disk_after_a_deletion() {
+    // With the larger log, the leader has every entry that the follower lacks in memory.
+    for log_memory_bytes in [128 << 20, 1 << 20] {
+        for should_restart in [false, true] {
+            let mut cluster = create_cluster(log_memory_bytes);
+            write_values(&mut cluster, 600);
+            assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked);
+            if should_restart {
+                restart_follower(&mut cluster);
+            }
+            delete_values(&mut cluster);
+            assert_follower_recovers(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn test_copy_that_does_not_fit_is_replaced_after_a_deletion() {
+    let mut cluster = create_cluster(1 << 20);
+    cluster.kill_process(2);
+    write_values(&mut cluster, 600);
+    // A disk that is full makes the leader offer a snapshot instead of its spilled entries.
+    cluster.machines[2].disk.set_capacity(cluster.machines[2].disk.get_used_bytes() + (16 << 10));
+    cluster.start_machine(2);
+    cluster.run_for(5 * SECOND);
+    cluster.machines[2].disk.set_capacity(CAPACITY_BYTES);
+    cluster.run_for(20 * SECOND);
+    assert!(cluster.get_host(2).get_storage().get_health().is_full);
+    delete_values(&mut cluster);
+    assert_follower_recovers(&mut cluster);
+}
+
+/// Returns a cluster in which other data has taken nearly all free space of the machines `indexes` for 5 s.
+fn create_exhausted_cluster(indexes: &[usize]) -> Cluster {
+    let mut cluster = create_cluster(128 << 20);
+    write_values(&mut cluster, 300);
+    cluster.run_for(5 * SECOND);
+    for _ in 0..50 {
+        for disk in indexes.iter().map(|&index| &cluster.machines[index].disk) {
+            disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+        }
+        cluster.write_durably(GROUP);
+        cluster.run_for(100 * MILLISECOND);
+    }
+    cluster
+}
+
+#[test]
+fn test_deletion_commits_while_both_followers_lack_space() {
+    let mut cluster = create_exhausted_cluster(&[1, 2]);
+    assert!(cluster.write_durably(GROUP) < SECOND);
+    delete_values(&mut cluster);
+    cluster.wait_until(|cluster| {
+        (1..3).all(|index| {
+            let host = cluster.get_host(index);
+            host.is_intact() && !host.get_storage().get_health().is_full
+        })
+    });
+    assert_follower_recovers(&mut cluster);
+}
+
+#[test]
+fn test_follower_without_space_keeps_its_store_while_the_quorum_needs_it() {
+    let mut cluster = create_exhausted_cluster(&[2]);
+    cluster.kill_process(1);
+    for _ in 0..30 {
+        assert!(cluster.write_durably(GROUP) < SECOND);
+        cluster.run_for(SECOND);
+        assert!(cluster.get_host(2).is_intact());
+    }
+}
+
+#[test]
+fn test_follower_keeps_its_store_during_a_brief_lack_of_space() {
+    let mut cluster = create_exhausted_cluster(&[2]);
+    write_values(&mut cluster, 100);
+    cluster.machines[2].disk.set_capacity(1 << 30);
+    cluster.verify_groups();
+    let statistics = cluster.get_host(2).get_statistics();
+    assert_eq!((statistics.installed_snapshot_count, statistics.repaired_bytes), (1, 0));
+}

@@ -1,0 +1,43 @@
+# A follower that has run to 0 B never frees its disk
+
+Found by the independent test of clients. Release 0.2.0 has it too.
+
+## Symptom
+
+Three nodes had volumes of 500, 500 and 400 MB, and a table was written until writes were refused. After the table was deleted, two nodes were empty within 20 s.
+The third stayed at 0 B, and its groups stayed under-replicated. Neither a restart nor 20 MB more space helped. A stream with a shortened retention did the same.
+
+## Cause
+
+A leader refuses writes only when its majority needs a full disk, so the third node went on accepting entries below its reserve. Three waits followed, which only the node itself could have ended.
+
+1. Its checkpoint no longer fitted, so its log grew until it was blocked. A deletion needs a log record and a checkpoint. Any space that appeared, such as the reserve of a start, went to further entries.
+2. It deletes an obsolete store only when it is offered a snapshot. A leader that still had the missed entries in memory offered none.
+3. A copy that had filled the disk paused for ever. Its source kept the export, even after the group had deleted that data.
+
+## Fix
+
+1. A follower refuses entries once a checkpoint of its buffers would leave less than a quarter of the reserve, unless a commit needs it. A leader prefers any voters that are in sync to such a member that lags.
+2. After 10 s of refusals, the node requests a snapshot for its largest refusing replica, and the leader stops retaining the log for it. The delay doubles with each request, so a volume that another program has filled costs few stores.
+3. A copy that has paused for 30 s below the reserve starts again.
+
+No encoding changes. The exhaustion and the request are the two largest values of `window_bytes`, which a leader of 0.2.0 reads as a window without a limit. Such a leader ignores the request.
+
+## Rejected designs and wrong guesses
+
+- The refusal alone leaves wait 2, and makes wait 3 more frequent.
+- The follower cannot delete a store on its own decision, since only the leader knows whether another voter has lost keys.
+- A leader's timeout for all refusing members would make a node delete all its active stores at once.
+- The first draft measured the pause of a copy by the silence of its source. The source answers the empty requests of a paused copy, so that timeout never expired. The crate test and a run with real processes both showed it.
+
+## Cost
+
+A follower whose volume another program fills lags at once, instead of when its log is blocked. If that lasts 10 s while its groups are written, it can delete a store that it must copy again.
+A disk that is too small for its replicas receives a part of a copy about every 30 s.
+
+## Tests and what remains
+
+`test_follower_frees_its_full_disk_after_a_deletion` (with and without a restart) and `test_copy_that_does_not_fit_is_replaced_after_a_deletion` fail without the fix.
+The other tests of `exhausted_disks.rs` check that the refusal blocks no commit, and that a needed or briefly exhausted follower keeps its store.
+
+A follower that the quorum needs still accepts what it has missed, even if that takes its last space, because its group would otherwise stop. Its leader refuses client writes meanwhile.
