@@ -119,7 +119,7 @@ struct PointOptions {
     #[arg(long, env = "COPPICE_ALLOW_UNORDERED")]
     allow_unordered: bool,
     /// Read only this history of the backup, even if it may be that of a copy; a refusal lists the histories
-    #[arg(long, env = "COPPICE_HISTORY", value_name = "ID")]
+    #[arg(long, env = "COPPICE_BACKUP_HISTORY", value_name = "ID")]
     history: Option<String>,
 }
 

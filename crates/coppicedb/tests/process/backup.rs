@@ -64,12 +64,10 @@ fn test_import_ignores_foreign_files_in_its_source() {
     let item = json!({ "id": { "N": "1" } });
     client.call_operation("PutItem", &json!({ "TableName": "wallets", "Item": item })).unwrap();
     start_backup(&cluster);
-    wait_until_archived(&cluster);
+    // An idle table needs no --allow-unordered, even without an ordered point, once several seconds precede the latest.
+    (0..3).for_each(|_| wait_until_archived(&cluster));
     let (path, endpoint) = (cluster.sandbox.get_path("export"), format_endpoint(&cluster, 0));
-    cluster.sandbox.expect_success(&format!(
-        "export wallets --allow-unordered --destination file://{} {endpoint}",
-        path.display()
-    ));
+    cluster.sandbox.expect_success(&format!("export wallets --destination file://{} {endpoint}", path.display()));
     fs::create_dir(path.join(".snapshot")).unwrap();
     for name in [".DS_Store", "Icon\r", "._manifest-summary.json", ".snapshot/manifest-summary.json"] {
         fs::write(path.join(name), "").unwrap();

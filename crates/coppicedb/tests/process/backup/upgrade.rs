@@ -50,9 +50,12 @@ fn extract_archive(sandbox: &Sandbox, names: &[&str]) -> Expected {
     serde_json::from_slice(&fs::read(sandbox.get_path("expected.json")).unwrap()).unwrap()
 }
 
-fn format_restore(sandbox: &Sandbox, time: u64) -> String {
+/// A busy machine can leave a second unordered. One of a manifest before version 4 must need no flag.
+const UNORDERED_FLAG: &str = "--allow-unordered";
+
+fn format_restore(sandbox: &Sandbox, time: u64, flags: &str) -> String {
     let source = format!("--source file://{}", sandbox.get_path("archive").display());
-    format!("restore {source} --allow-unordered --time {time} --table-suffix -{time} --endpoint {}", sandbox.get_url(0))
+    format!("restore {source} {flags} --time {time} --table-suffix -{time} --endpoint {}", sandbox.get_url(0))
 }
 
 fn assert_tables(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>, expected_attribute: Value) {
@@ -68,17 +71,17 @@ fn assert_tables(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String
     assert_eq!(description.unwrap()["TimeToLiveDescription"]["AttributeName"], expected_attribute);
 }
 
-fn assert_restored(sandbox: &Sandbox, time: u64, expected_tables: &BTreeMap<String, Value>) {
-    let output = sandbox.expect_success(&format_restore(sandbox, time));
+fn assert_restored(sandbox: &Sandbox, time: u64, flags: &str, expected_tables: &BTreeMap<String, Value>) {
+    let output = sandbox.expect_success(&format_restore(sandbox, time, flags));
     assert!(output.contains(&format!("Restored {} tables", expected_tables.len())), "output={output}");
     assert_tables(sandbox, time, expected_tables, json!("expiry"));
 }
 
 /// The last manifest is the first with the time to live, and has only the settings of its last second.
 fn assert_archived_seconds(sandbox: &Sandbox, expected: &Expected) {
-    assert_restored(sandbox, LAST_ARCHIVED_TIME, &expected.archived_tables);
+    assert_restored(sandbox, LAST_ARCHIVED_TIME, "", &expected.archived_tables);
     let problem = r#"tables=["sessions"], are restored without their time to live"#;
-    sandbox.expect_failure(&format_restore(sandbox, expected.archived_time), problem);
+    sandbox.expect_failure(&format_restore(sandbox, expected.archived_time, ""), problem);
     assert_tables(sandbox, expected.archived_time, &expected.archived_tables, Value::Null);
 }
 
@@ -142,7 +145,8 @@ fn test_backup_of_manifest_version_3_is_restored_and_continues_in_its_chain() {
         (expected.pending_time, &expected.pending_tables, 2),
         (expected.common.archived_time, &expected.common.archived_tables, 0),
     ] {
-        let output = sandbox.expect_success(&format_restore(&sandbox, time));
+        let flags = if expected_bound_count > 0 { UNORDERED_FLAG } else { "" };
+        let output = sandbox.expect_success(&format_restore(&sandbox, time, flags));
         assert_eq!(output.matches("The result has ").count(), expected_bound_count, "output={output}");
         assert_tables(&sandbox, time, expected_tables, json!("expiry"));
     }
@@ -164,7 +168,7 @@ fn test_backup_of_format_9_is_restored_with_its_index_and_continues_after_the_fi
         (first_time, &expected.final_tables),
         (expected.archived_time, &expected.archived_tables),
     ] {
-        assert_restored(&sandbox, time, expected_tables);
+        assert_restored(&sandbox, time, UNORDERED_FLAG, expected_tables);
         let request =
             json!({ "TableName": format!("wallets-{time}"), "IndexName": "by_guild", "ConsistentRead": true });
         let [entries, expected_entries] =
@@ -186,7 +190,7 @@ fn assert_backup_continues(sandbox: &Sandbox, expected: &Expected) {
     };
     wait_until("the tables are scanned again", || count_bases() == 2);
     wait_until_archived(sandbox);
-    assert_restored(sandbox, wait_until_archived(sandbox), &expected.final_tables);
+    assert_restored(sandbox, wait_until_archived(sandbox), UNORDERED_FLAG, &expected.final_tables);
     assert_archived_seconds(sandbox, expected);
     assert_eq!(fs::read_dir(sandbox.get_path("archive/manifests")).unwrap().count(), 1);
 }
