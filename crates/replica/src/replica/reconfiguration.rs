@@ -68,7 +68,9 @@ impl Core {
     }
 
     fn is_successor(&self, configuration: &Configuration) -> bool {
-        self.list_changed_members(configuration).len() <= 1 || configuration.voters == [self.id]
+        // A new member applies a recovery too, if its snapshot was exported before that.
+        let is_recovery = configuration.iterate_members().count() == 1;
+        self.list_changed_members(configuration).len() <= 1 || is_recovery
     }
 
     /// Switches to `configuration`, which is a successor of the current one, or the sole voter of a recovery.

@@ -76,6 +76,20 @@ fn test_copy_continues_after_a_handoff_and_after_a_silence_of_its_receiver() {
 }
 
 #[test]
+fn test_copy_from_before_the_recovery_of_its_group_catches_up() {
+    let mut cluster = interrupt_copy();
+    for index in [1, 2] {
+        cluster.kill_process(index);
+        cluster.remove_node(cluster.machines[index].node_id);
+    }
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_none());
+    let last_position = cluster.get_host(0).describe_survivor(GROUP).unwrap().last_position;
+    cluster.get_host(0).recover_group(GROUP, last_position, Vec::new());
+    cluster.set_placement(GROUP, vec![0, 3]);
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_copy_that_is_interrupted_late_sends_only_its_rest_or_starts_again_once() {
     let copy_bytes = measure_copy_bytes();
     let (rest_bytes, whole_bytes) = (1..copy_bytes * 2 / 3, copy_bytes..2 * copy_bytes);
