@@ -25,14 +25,21 @@ and refuses to serve if one of those has no voter left that could repair it. [Th
 
 The last four rows were reasoned from the code, and not reproduced.
 
+Two leaks remained in the first version that was committed.
+
+- With 20 nodes, the omitted one has stamps of only some. The others took its later map and routes before it had a proof, so a table whose deletion was rolled back and a migrated range stayed unreadable. A node now withholds both until its peers show that they were not rolled back.
+- In 2 of 70 seeds, restored nodes got the later map or later stamps, and then refused each other. A shard whose groups had been idle since the snapshot had kept its stamp, and passed for current. A shard now also takes a new stamp for a new map, and for a change on a nearby shard.
+
 Snapshots that are taken one after another from running nodes used to start, with torn transactions, and are now refused. They can be all that an operator has, so `--accept-mixed-disks` discards the peers' stamps.
 
 **Cost.**
 
-- A shard that commits entries logs one record of at most about 8 KB twice a second, and sends each peer of its replicas the stamps of all of them. An idle shard does neither.
+- A shard that commits entries, or is near one that does, logs one record of at most about 8 KB twice a second, and sends each peer of its replicas the stamps of all of them. An idle cluster does neither.
 - The first exchange with a restarted peer takes one more round trip.
+- A node that reaches fewer than half of the members of its groups passes its map and routes only to those members and to gateway-only nodes.
 - A node on an old disk waits while all other voters of one of its groups are down, and `status` names them. That group is unavailable in any case.
 
 **Limits.** A rollback by less than the age of the stored stamps, about two seconds, leaves no proof. If every group has an omitted voter, the input equals that of single restores, which the cluster must repair; only [`--history`](7293-abandoned-log-wins-an-election.md) tells them apart.
+By reading, the later map can still reach a member of the omitted node's groups that has been stopped since the snapshot. So it can if several omitted nodes are each other's peers, or if one keeps running while the others restart within about two seconds.
 
 **Tests.** `crates/node/tests/cluster/incomplete_rollbacks.rs` has the incomplete rollbacks, and the ordinary restores and power losses that must stop no node. The simulator's seeds from 1,500,000,000 on omit a machine under faults.

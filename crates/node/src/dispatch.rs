@@ -42,7 +42,7 @@ impl Node {
         let sender = self.peers.network.handle_header(received);
         let mut origin = Origin { sender, history, format_version, incarnation, is_admitted: false };
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
-        origin.is_admitted = self.peers.rollbacks.observe_frame(node_id, incarnation);
+        origin.is_admitted = self.peers.rollbacks.observe_frame(self.now, node_id, incarnation);
         self.clock.observe_timestamp(clock);
         self.host.observe_peer_release(node_id, latest_format_version.into());
         self.handle_network_events();
@@ -142,6 +142,7 @@ impl Node {
             Message::Router(RouterMessage::ReleaseMarkers(group_id, attempt)) => {
                 self.groups.release_markers(group_id, attempt);
             }
+            Message::Router(RouterMessage::GetRoutes(_)) if !self.agent.can_share_map(node_id) => {}
             Message::Router(message) => {
                 self.run_router(|router, context| router.handle_message(context, node_id, message));
             }
@@ -167,6 +168,7 @@ impl Node {
             self.host.handle_peer_lost(node_id);
             self.run_router(|router, context| router.handle_disconnect(context, node_id));
         }
+        self.update_map_receivers();
         self.handle_network_events();
         if !self.peers.network.has_detour(address) {
             self.run_agent(|agent, now, _| agent.handle_peer_unreachable(now, address));

@@ -167,6 +167,7 @@ impl Node {
             // Its record is in the first log job, which writes the restart marker only after its sync.
             node.agent.begin_rejoin(now);
         }
+        node.update_map_receivers();
         node.run_agent(|_, _, _| {});
         node.check_storage()?;
         Ok(node)

@@ -42,6 +42,8 @@ pub(super) struct HistoryConflicts {
     is_rolled_back: bool,
     /// The nodes that an incomplete rollback has separated from their peers.
     rollback_conflicts: Vec<(PeerAddress, RollbackConflict)>,
+    /// If set, the only data nodes of other processes that get this node's map.
+    map_receivers: Option<BTreeSet<NodeId>>,
     /// The controller has refused the map at this position.
     refused_position: Option<MapPosition>,
     /// The processes that the controller refuses, as of its last update.
@@ -85,6 +87,24 @@ impl Agent {
         if !std::mem::replace(&mut self.history_conflicts.is_rolled_back, is_rolled_back) && is_rolled_back {
             tracing::error!("this node has another history than its peers: {ROLLED_BACK_PROBLEM}");
         }
+    }
+
+    /// Gives the map to no data node but `node_ids`, unless that is `None`. The others can have been rolled back.
+    pub fn restrict_map_receivers(&mut self, node_ids: Option<BTreeSet<NodeId>>) {
+        self.history_conflicts.map_receivers = node_ids;
+    }
+
+    /// Returns whether the node is shard 0 of its process.
+    pub fn is_first_shard(&self) -> bool {
+        self.config.node.shard_index == 0
+    }
+
+    /// Returns whether the node `node_id` may get this node's map and routes.
+    pub fn can_share_map(&self, node_id: NodeId) -> bool {
+        let is_exempt = |node| self.is_in_own_process(node) || self.is_in_gateway_process(node);
+        self.history_conflicts.map_receivers.as_ref().is_none_or(|node_ids| node_ids.contains(&node_id))
+            || self.get_map().nodes.get(&node_id).is_some_and(is_exempt)
+            || self.has_lost_controller()
     }
 
     pub(super) fn is_old_copy(&self) -> bool {

@@ -274,6 +274,7 @@ impl Agent {
                 self.gossip.finish_pull(now);
                 return self.admission.log_refusal(now, &address, &reason);
             }
+            PeerMessage::PullMap { .. } if !self.can_share_map(sender_id) => {}
             PeerMessage::PullMap { known_position } => self.answer_pull(kind, address.clone(), known_position),
             PeerMessage::Map(delta) => {
                 // A shard gives a new shard its map without asking the controller, so that map can be an old copy.

@@ -276,9 +276,14 @@ impl Cluster {
     }
 
     pub fn spawn_node(&mut self, index: usize) {
+        self.spawn_node_with_arguments(index, &[]);
+    }
+
+    /// Appends `arguments` to the node's command, for this start only.
+    pub fn spawn_node_with_arguments(&mut self, index: usize, arguments: &[&str]) {
         let node = &mut self.nodes[index];
         let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).env_clear();
+        command.args(&node.command[1..]).args(arguments).env_clear();
         node.pid = node.process.insert(self.sandbox.spawn_logged(command, &node.log_file)).0.id() as i32;
     }
 

@@ -24,6 +24,7 @@ mod lost_tables;
 mod pages;
 mod partial_partition;
 mod removal;
+mod rollbacks;
 mod salvage;
 mod salvage_replies;
 mod salvage_sources;

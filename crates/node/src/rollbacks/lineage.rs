@@ -22,6 +22,8 @@ pub(crate) struct DiskStamp {
     pub run_id: u64,
     /// Grows over all runs of the directory.
     pub counter: u64,
+    /// The counter of the latest stamp that followed a change of the node's own replicas or map.
+    pub change_counter: u64,
     /// The [`DeclaredHistory::id`] values with which the directory has started, the latest last.
     pub history_ids: Vec<u64>,
 }
@@ -31,6 +33,8 @@ pub(crate) struct DiskStamp {
 pub(super) struct DiskLineage {
     /// The id and the last counter of each run, the latest last.
     runs: Vec<(u64, u64)>,
+    /// See [`DiskStamp::change_counter`].
+    change_counter: u64,
     /// Every stamp up to this counter counts as present.
     accepted_counter: u64,
     pub history_ids: Vec<u64>,
@@ -44,15 +48,18 @@ impl DiskLineage {
         self.runs.last().map_or(0, |&(_, counter)| counter).max(self.accepted_counter)
     }
 
-    /// Returns a new stamp of the run `run_id`.
-    pub fn advance_counter(&mut self, run_id: u64) -> DiskStamp {
+    /// Returns a new stamp of the run `run_id`. Without `has_changed`, it only follows the change of another node.
+    pub fn advance_counter(&mut self, run_id: u64, has_changed: bool) -> DiskStamp {
         let counter = self.get_counter().saturating_add(1);
+        if has_changed {
+            self.change_counter = counter;
+        }
         self.runs.pop_if(|run| run.0 == run_id);
         self.runs.push((run_id, counter));
         if self.runs.len() > MAX_RUN_COUNT {
             self.accepted_counter = self.accepted_counter.max(self.runs.remove(0).1);
         }
-        DiskStamp { run_id, counter, history_ids: self.history_ids.clone() }
+        DiskStamp { run_id, counter, change_counter: self.change_counter, history_ids: self.history_ids.clone() }
     }
 
     /// Returns whether the directory has had `stamp`, or its groups have replaced what it lost with that stamp.
@@ -118,21 +125,22 @@ mod tests {
     #[test]
     fn test_restored_copy_lacks_later_stamps_until_its_repair() {
         let mut lineage = DiskLineage::default();
-        let earlier_stamp = lineage.advance_counter(1);
+        let earlier_stamp = lineage.advance_counter(1, true);
         let mut copy: DiskLineage = decode(&encode(&lineage)).unwrap();
-        let later_stamps = [1, 2].map(|run_id| lineage.advance_counter(run_id));
-        (0..10).for_each(|_| _ = copy.advance_counter(3));
+        let later_stamps = [1, 2].map(|run_id| lineage.advance_counter(run_id, true));
+        (0..10).for_each(|_| _ = copy.advance_counter(3, true));
         assert!(copy.contains_stamp(&earlier_stamp));
         assert!(later_stamps.iter().all(|stamp| lineage.contains_stamp(stamp) && !copy.contains_stamp(stamp)));
         copy.record_repair(later_stamps[0].counter);
         assert!(later_stamps.iter().all(|stamp| copy.contains_stamp(stamp)));
-        assert!(copy.advance_counter(3).counter > later_stamps[1].counter);
+        assert!(copy.advance_counter(3, true).counter > later_stamps[1].counter);
     }
 
     #[test]
     fn test_stamps_of_forgotten_runs_count_as_present() {
         let mut lineage = DiskLineage::default();
-        let stamps: Vec<_> = (0..3 * MAX_RUN_COUNT as u64).map(|run_id| lineage.advance_counter(run_id)).collect();
+        let stamps: Vec<_> =
+            (0..3 * MAX_RUN_COUNT as u64).map(|run_id| lineage.advance_counter(run_id, true)).collect();
         assert_eq!(lineage.runs.len(), MAX_RUN_COUNT);
         assert!(stamps.iter().all(|stamp| lineage.contains_stamp(stamp)));
     }

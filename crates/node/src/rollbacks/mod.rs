@@ -36,6 +36,8 @@ const STORE_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a message waits for the check of its sender or its receiver.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HELD_MESSAGE_COUNT: usize = 16_384;
+/// An admitted peer shows for this long after its latest frame that the cluster was not rolled back.
+const LIVE_PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// An answer or a notice counts for this long unless it is repeated.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -62,6 +64,8 @@ struct PeerSession {
     incarnation: Option<u64>,
     /// The process of the peer whose messages are handled.
     admitted_incarnation: Option<u64>,
+    /// It is `None` after the loss of the connection.
+    last_frame_at: Option<MonotonicTime>,
     /// A frame has arrived since the last announcement.
     is_active: bool,
     /// A replica has sent it a message since then. A removed member gets some too.
@@ -81,9 +85,13 @@ pub(crate) struct RollbackDetector {
     synced_stamp: Option<DiskStamp>,
     /// The record that is being written, and its stamp if that is new.
     unsynced_record: Option<(LogSequence, Option<DiskStamp>)>,
-    /// The sum of the replicas' commit indexes at the latest stamp. `None` makes a new stamp due.
+    /// The sum of the map's version and the replicas' commit indexes at the latest stamp. `None` makes a new stamp due.
     stamped_progress: Option<u64>,
     has_unstored_stamps: bool,
+    /// One of those shows a change. Without a new stamp, an idle node would pass for current after a rollback.
+    has_peer_changed: bool,
+    /// Enough peers show that the cluster was not rolled back.
+    is_confirmed: bool,
     /// Grows whenever an announcement would differ from the previous one.
     stamp_version: u64,
     next_tick: MonotonicTime,
@@ -112,9 +120,9 @@ impl RollbackDetector {
     }
 
     /// Notes a frame of the process `incarnation` of `node_id`, and returns whether its messages need no check.
-    pub fn observe_frame(&mut self, node_id: NodeId, incarnation: u64) -> bool {
+    pub fn observe_frame(&mut self, now: MonotonicTime, node_id: NodeId, incarnation: u64) -> bool {
         let session = self.sessions.entry(node_id).or_default();
-        session.is_active = true;
+        (session.is_active, session.last_frame_at) = (true, Some(now));
         if session.incarnation.replace(incarnation) != Some(incarnation) {
             (session.announced_version, session.queried_at) = (0, None);
             if self.lineage.get_peer_stamp(node_id).is_none_or(|stamp| stamp.run_id == incarnation) {
@@ -170,6 +178,7 @@ impl RollbackDetector {
         self.held_messages.retain(|(_, sender_id, ..)| *sender_id != node_id);
         self.held_outputs.retain(|(_, receiver_id, _)| *receiver_id != node_id);
         self.conflict_notices.remove(&node_id);
+        self.sessions.entry(node_id).and_modify(|session| session.last_frame_at = None);
     }
 }
 
@@ -244,8 +253,11 @@ impl Node {
                 }
                 for (id, stamp) in stamps.into_iter().filter(|(id, _)| *id != self.peers.node_id) {
                     // Another node's later stamp must not replace the proof of a rollback.
+                    let known_stamp = detector.lineage.get_peer_stamp(id);
+                    let has_changed = known_stamp.is_none_or(|known| known.change_counter < stamp.change_counter);
                     if (id == node_id || detector.inquiry.is_none()) && detector.lineage.observe_stamp(id, stamp) {
                         detector.has_unstored_stamps = true;
+                        detector.has_peer_changed |= has_changed;
                     }
                 }
             }
@@ -354,6 +366,30 @@ impl Node {
         }
     }
 
+    /// While too few peers show that the cluster was not rolled back, gives the map and the routes only to the members of
+    /// this node's groups. It has no recent stamps of other nodes, and a restored one would spread what it got.
+    pub(crate) fn update_map_receivers(&mut self) {
+        let context = self.create_inquiry_context();
+        let is_live = |node_id: &&NodeId| {
+            self.peers.rollbacks.sessions.get(node_id).is_some_and(|session| {
+                session.incarnation == session.admitted_incarnation
+                    && session.last_frame_at.is_some_and(|time| self.now - time < LIVE_PEER_TIMEOUT)
+            })
+        };
+        let peer_ids = Vec::from_iter(context.replica_peers.iter().copied().filter(|&id| context.can_check_peer(id)));
+        let live_count = peer_ids.iter().filter(is_live).count();
+        let has_stamps = context.lineage.iterate_peers().any(|id| context.can_check_peer(id));
+        let is_confirmed = (live_count > 0 && 2 * live_count >= peer_ids.len())
+            || (context.is_controller_reachable && (live_count > 0 || peer_ids.is_empty()))
+            // A new shard has the map of its process.
+            || (!has_stamps && (self.agent.is_first_shard() || !self.is_lineage_active()));
+        let node_ids = (!is_confirmed).then_some(context.replica_peers);
+        if !std::mem::replace(&mut self.peers.rollbacks.is_confirmed, is_confirmed) && is_confirmed {
+            self.peers.rollbacks.stamp_version += 1;
+        }
+        self.agent.restrict_map_receivers(node_ids);
+    }
+
     /// Asks the peers that have not answered yet, and the rolled-back ones, whose groups can change.
     fn query_inquired_peers(&mut self) {
         let Some(inquiry) = &self.peers.rollbacks.inquiry else { return };
@@ -389,17 +425,19 @@ impl Node {
         }
     }
 
+    fn is_lineage_active(&self) -> bool {
+        self.host.get_storage().get_format_versions().active >= LINEAGE_FORMAT_VERSION
+    }
+
     /// Call it in each turn, after the replicas have sent their messages.
     pub(crate) fn tick_rollback_detector(&mut self) {
         while let Some(node_id) = self.peers.rollbacks.unchecked_receivers.pop() {
             self.query_peer(node_id);
         }
-        let detector = &mut self.peers.rollbacks;
-        if self.now < detector.next_tick
-            || self.host.get_storage().get_format_versions().active < LINEAGE_FORMAT_VERSION
-        {
+        if self.now < self.peers.rollbacks.next_tick || !self.is_lineage_active() {
             return;
         }
+        let detector = &mut self.peers.rollbacks;
         detector.next_tick = self.now + TICK_INTERVAL;
         detector.held_messages.retain(|(received_at, ..)| self.now - *received_at < HOLD_TIMEOUT);
         detector.held_outputs.retain(|(created_at, ..)| self.now - *created_at < HOLD_TIMEOUT);
@@ -420,6 +458,7 @@ impl Node {
         if !self.peers.rollbacks.is_abandoned {
             self.advance_inquiry();
             self.query_inquired_peers();
+            self.update_map_receivers();
             self.announce_stamps();
         }
     }

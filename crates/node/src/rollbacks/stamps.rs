@@ -5,20 +5,22 @@ use crate::node::Node;
 use coppicedb_protocol::encode;
 
 impl Node {
-    /// Logs the record if a replica has committed an entry or a peer has a new stamp.
+    /// Logs the record if a replica has committed an entry, the map has changed, or a peer has a new stamp.
     pub(super) fn store_lineage(&mut self) {
         let detector = &mut self.peers.rollbacks;
         let statuses = self.host.list_groups().into_iter().filter_map(|group_id| self.host.get_status(group_id));
-        let progress = statuses.map(|status| status.commit_index).fold(0, u64::wrapping_add);
+        let progress = statuses.map(|status| status.commit_index).fold(self.map.version, u64::wrapping_add);
         let has_progressed = detector.stamped_progress != Some(progress);
         if !(has_progressed || detector.has_unstored_stamps)
             || detector.unsynced_record.is_some()
-            || (progress == 0 && detector.lineage.iterate_peers().next().is_none())
+            || (!self.host.has_replicas() && detector.lineage.iterate_peers().next().is_none())
             || self.host.get_storage().get_health().is_full
         {
             return;
         }
-        let stamp = has_progressed.then(|| detector.lineage.advance_counter(self.peers.network.get_incarnation()));
+        let is_stamp_due = std::mem::take(&mut detector.has_peer_changed) || has_progressed;
+        let run_id = self.peers.network.get_incarnation();
+        let stamp = is_stamp_due.then(|| detector.lineage.advance_counter(run_id, has_progressed));
         (detector.stamped_progress, detector.has_unstored_stamps) = (Some(progress), false);
         let sequence = self.host.set_node_record(LINEAGE_RECORD_KEY, Some(encode(&detector.lineage)));
         detector.unsynced_record = Some((sequence, stamp));
@@ -41,7 +43,9 @@ impl Node {
         }
         let peer_ids = self.host.list_replica_peers();
         let peer_stamps = peer_ids.iter().filter_map(|&id| Some((id, detector.lineage.get_peer_stamp(id)?.clone())));
-        let stamps: Vec<_> = peer_stamps.chain([(self.peers.node_id, own_stamp)]).collect();
+        // A receiver that was stopped throughout an abandoned history would take these for proofs against its own cluster.
+        let can_relay = detector.is_confirmed && detector.inquiry.is_none();
+        let stamps: Vec<_> = peer_stamps.filter(|_| can_relay).chain([(self.peers.node_id, own_stamp)]).collect();
         let mut messages = Vec::new();
         for (node_id, receiver_incarnation) in receivers {
             let session = detector.sessions.entry(node_id).or_default();

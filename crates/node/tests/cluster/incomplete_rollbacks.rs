@@ -110,6 +110,42 @@ fn test_omitted_node_brings_no_later_value_back() {
     }
 }
 
+/// The omitted node has no stamps of most nodes, and meets some of those before it has found a proof.
+#[test]
+fn test_omitted_node_of_a_large_cluster_spreads_neither_its_map_nor_its_routes() {
+    const LARGE_NODE_COUNT: usize = 20;
+    for seed in 0..3 {
+        let (mut cluster, tables, _) = create_cluster_with_images(LARGE_NODE_COUNT, seed);
+        let migrated_table = Table::create_table(&mut cluster);
+        migrated_table.put_items(&mut cluster, 0, 0..ITEM_COUNT, 0);
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+        migrated_table.split_and_migrate(&mut cluster, 0);
+        let omitted_index = cluster.find_leader(GroupId::CONTROLLER);
+        let mut indexes: Vec<_> = (0..LARGE_NODE_COUNT).rev().filter(|&index| index != omitted_index).collect();
+        let [omitted_id, removed_id] = [omitted_index, indexes[0]].map(|index| cluster.get_node(index).get_node_id());
+        write_value(&mut cluster, &tables, 0, 1);
+        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
+        let request = CatalogRequest::Delete { name: "table0".into(), call };
+        cluster.execute_request(0, ClientRequest::Catalog(request)).unwrap();
+        cluster.crash_node(indexes[0]);
+        remove_node(&mut cluster, 0, removed_id);
+        cluster.advance_time(10 * SECOND);
+
+        indexes.rotate_left(5 * seed as usize);
+        indexes.iter().for_each(|&index| cluster.crash_node(index));
+        cluster.advance_time(3 * SECOND);
+        restore_nodes(&mut cluster, &images, &indexes, SECOND);
+        cluster.advance_time(5 * SECOND);
+        assert!(cluster.get_node(omitted_index).has_rollback_conflict(), "seed={seed}");
+        assert!(!cluster.get_node(indexes[0]).get_map().is_node_removed(removed_id), "seed={seed}");
+        cluster.crash_node(omitted_index);
+        remove_node(&mut cluster, indexes[0], omitted_id);
+        cluster.advance_time(15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+        indexes.iter().for_each(|&index| migrated_table.assert_values(&mut cluster, index, 0..ITEM_COUNT, 0));
+    }
+}
+
 #[test]
 fn test_disks_that_are_restored_in_turn_stop_no_node_that_was_down() {
     for seed in 0..4 {
