@@ -51,6 +51,8 @@ def upgrade_cluster(cluster: Cluster, binary: str, rng: random.Random) -> float:
 def read_restore(cluster: Cluster, client: list[str], restore_time: int) -> None:
     flags = [f"--source={cluster.backup_url}", f"--time={restore_time}", f"--table-suffix=-{restore_time}"]
     flags += [f"--table={table}" for table in ("promises", get_table_name("promises", LARGE_HASH_KEY))]
+    # A slow leader can leave a second under load unordered. Such a time must pass the same checks.
+    flags += ["--allow-unordered"]
     print_step(f"restore: {json.dumps(cluster.query_json('restore', *flags))[:600]}")
     subprocess.run([*client, "restored", f"--restore-time={restore_time}"], check=True)
 
