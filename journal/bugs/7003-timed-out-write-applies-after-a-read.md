@@ -45,10 +45,12 @@ The independent test of the gateway found three faults in the first version.
 | --- | --- |
 | The allowance was one second for each 32 KB, whatever the upload took. Slower uploads, which 0.2.0 served, were refused at every attempt, and a large write could be delayed as a whole. | Only the time between the first and the last byte is allowed, at down to 4 KB/s. |
 | The drift was added to a converted date. A lower bound must subtract it. | It is subtracted, and a connection is closed when its sample is ten minutes old, so it costs at most 0.3 s. |
-| An SDK signs a request before it connects. After a slow connect, that sample dated every later request too late. | A first request is no sample if its date is over a second behind the node's clock. A client whose clock is behind can therefore need one retry on a connection that it uses rarely. |
+| An SDK signs a request before it connects. After a slow connect, that sample dated every later request too late. | The lag of a first request's date behind the node's clock is taken for the time of its connect, except for a declared retry. |
+
+The second version discarded such a sample instead. The independent test of the store and the gateway showed that a client with a clock 3 s behind, and a pool that rotates its connections, then failed every attempt.
 
 **Cost.** A write that follows a pause of its connection has up to 2.2 s less of its deadline. The first write on a connection that was opened 6 s earlier, and the first after a client's clock steps back, need one retry. Each request parses its date once more.
 
-**What remains.** Time inside or behind an HTTP proxy, which only a signed deadline could cover. The first request of a connection without TLS, whose handshake can end as late as its data arrives. A connection whose only samples were signed long before they were sent, or whose client's clock has just jumped ahead.
+**What remains.** Time inside or behind an HTTP proxy, which only a signed deadline could cover. The first request of a connection without TLS, whose handshake can end as late as its data arrives. A connection whose only samples were signed long before they were sent, or whose client's clock has just jumped ahead. A slow connect still hides as much delay from a retry, or from a client whose clock is ahead.
 
 **Tests.** `api/tests/protocol/delayed_writes.rs`. Five of its first seven tests failed before the fix, and the other two cover ordinary use. Three more, and that of the slow upload, failed with the first version.

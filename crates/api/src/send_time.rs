@@ -46,6 +46,9 @@ pub(crate) struct SendClock {
 struct Sample {
     output_at: Instant,
     unix_seconds: i64,
+    /// How far the date of a connection's first request was behind this node's clock. Either the client's clock is slow,
+    /// or its connect has taken that long, since an SDK signs before it connects.
+    lag: Duration,
 }
 
 impl Sample {
@@ -94,15 +97,20 @@ impl SendClock {
         let Some(unix_seconds) = parse_timestamp(request.timestamp).filter(|_| !request.is_proxied) else {
             return DeadlineStart::At(received_at);
         };
-        let signed_at = self.sample.and_then(|sample| sample.convert_date(unix_seconds));
+        // Only a retry is trusted to have a slow clock, so that such a client needs one, whichever connection it gets.
+        let signed_at = self.sample.and_then(|sample| {
+            let lag = if request.is_declared_retry() { Duration::ZERO } else { sample.lag };
+            sample.convert_date(unix_seconds)?.checked_sub(lag)
+        });
         // A request that was signed long before it was sent, as in an SDK's queue, would date the others too late.
-        let is_preferred = self.sample.is_none_or(|sample| sample.output_at + SAMPLE_LIFETIME < self.output_at)
+        let is_preferred = self
+            .sample
+            .is_none_or(|sample| !sample.lag.is_zero() || sample.output_at + SAMPLE_LIFETIME < self.output_at)
             || signed_at.is_some_and(|signed_at| signed_at + DATE_RESOLUTION > self.output_at);
-        // An SDK signs a connection's first request before it connects, which can have taken any time.
-        let may_precede_connect = established_at.is_some() && is_behind_local_clock(unix_seconds);
-        if is_preferred && !may_precede_connect && first_byte_at <= self.output_at + MAX_SAMPLE_DELAY {
+        if is_preferred && first_byte_at <= self.output_at + MAX_SAMPLE_DELAY {
             let output_at = established_at.unwrap_or(self.output_at);
-            (self.sample, self.has_refused) = (Some(Sample { output_at, unix_seconds }), false);
+            let lag = established_at.map_or(Duration::ZERO, |time| measure_lag(unix_seconds, time));
+            (self.sample, self.has_refused) = (Some(Sample { output_at, unix_seconds, lag }), false);
         }
         let max_upload_duration = Duration::from_secs((request.size_bytes / MIN_UPLOAD_BYTES_PER_SECOND) as u64);
         let upload_allowance = received_at.saturating_duration_since(first_byte_at).min(max_upload_duration);
@@ -120,7 +128,8 @@ impl SendClock {
     }
 }
 
-fn is_behind_local_clock(unix_seconds: i64) -> bool {
-    let local_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    u64::try_from(unix_seconds).is_ok_and(|seconds| seconds + DATE_RESOLUTION.as_secs() < local_time.as_secs())
+/// Returns how long before `time` the second `unix_seconds` has ended on this node's clock.
+fn measure_lag(unix_seconds: i64, time: Instant) -> Duration {
+    let local_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().saturating_sub(time.elapsed());
+    local_time.saturating_sub(Duration::from_secs(unix_seconds.try_into().unwrap_or(0)) + DATE_RESOLUTION)
 }

@@ -170,6 +170,20 @@ fn test_request_that_was_signed_before_a_slow_connect_hides_no_later_delay() {
     });
 }
 
+/// A pool can give each attempt another connection, which has carried only one request.
+#[test]
+fn test_retry_of_a_client_with_a_slow_clock_succeeds_on_another_idle_connection() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        for (lag_seconds, attempt, expected_status) in [(2, 1, 200), (100, 1, 400), (100, 2, 200)] {
+            let mut client = Client::new(&fixture);
+            client.clock_origin.1 -= Duration::from_secs(lag_seconds);
+            assert_eq!(client.send_put(1, 0, 0).await, 200);
+            assert_eq!(client.send_put(attempt, 10, 0).await, expected_status, "lag_seconds={lag_seconds}");
+        }
+    });
+}
+
 #[test]
 fn test_connection_without_a_recent_sample_is_closed_and_refuses_no_write() {
     run_test(async {
