@@ -18,7 +18,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from faults import Faults, run_test
+from node_process import wait_until
 from nodes import Cluster, FaultTestError, Node
+from record import Json
 
 LOAD_SECONDS = 10
 REFUSAL_TIMEOUT_SECONDS = 60
@@ -79,7 +81,15 @@ class UpgradeFaults(Faults):
 
     def check_versions(self, expected_count: int, is_finalized: bool) -> None:
         """`expected_count` nodes run the new binary."""
-        versions = [node["versions"] for node in self.cluster.get_status()["nodes"]]
+        nodes: list[Json] = []
+
+        def have_all_nodes_answered() -> bool:
+            nodes[:] = self.cluster.get_status()["nodes"]
+            return all("versions" in node for node in nodes)
+
+        # A status omits the versions of a node that has not answered it in time.
+        wait_until(have_all_nodes_answered, "an answer of every node", REFUSAL_TIMEOUT_SECONDS)
+        versions = [node["versions"] for node in nodes]
         expected_version = self.old_version + is_finalized
         new_count = sum(node["latest_format_version"] > self.old_version for node in versions)
         if new_count != expected_count or any(node["format_version"] != expected_version for node in versions):
