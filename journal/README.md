@@ -347,10 +347,11 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1040](decisions/1040-restoring-huge-pages.md) Restoring huge pages after a burst
 - [1041](decisions/1041-bulk-work-measured.md) Where the time of bulk work goes
 - [1042](decisions/1042-fleet-targets-on-the-native-store.md) The targets for splits, outages and copies on the native store
+- [1100](decisions/1100-what-the-fixes-of-format-10-cost.md) What the fixes of format 10 cost
 
 ## Bugs
 
-Each has its finder, its cause, its fix or the reason for none, and its test. The [README](../docs/reference/known-issues.md) lists those that are open.
+Each has its finder, its cause, its fix or the reason for none, and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
 
 - [1](bugs/7001-resent-request-applies-twice.md) A resent request applied twice
 - [2](bugs/7002-second-call-passes-for-a-retry.md) A second call with one id can pass for a retry
@@ -665,7 +666,83 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [581](bugs/7581-index-stays-in-one-group.md) A new index stays in one group
 - [590](bugs/7590-bit-search-delays-a-start.md) The search for a flipped bit delayed a start beyond a test's timeout
 - [591](bugs/7591-quick-refusals-starve-a-fill.md) Quick refusals starved the new batches of a fill
-- [592](bugs/7592-removal-misses-the-shards-of-an-erased-node.md) Groups wait for the shards of a removed node (open)
-- [593](bugs/7593-power-loss-during-formation.md) A power loss in a cluster's first seconds leaves the controller waiting (open)
-- [594](bugs/7594-trusted-disk-of-a-former-member.md) The trusted disk of a former member removes a healthy voter (open)
-- [595 to 598](bugs/7595-four-untraced-seeds.md) Four seeds that were not traced (open)
+- [592](bugs/7592-removal-misses-the-shards-of-an-erased-node.md) Groups wait for the shards of a removed node
+- [593](bugs/7593-power-loss-during-formation.md) A power loss in a cluster's first seconds leaves the controller waiting
+- [594](bugs/7594-trusted-disk-of-a-former-member.md) The trusted disk of a former member removes a healthy voter
+- [595 to 598](bugs/7595-four-untraced-seeds.md) Four seeds that were not traced
+- [24](bugs/7024-damaged-survivor-blocks-a-recovery.md) One damaged item of a survivor blocked the recovery of every group (partly fixed)
+- [24](bugs/7024-one-lost-key-ends-a-group.md) One key that was damaged on every replica ended its group (partly fixed)
+- [420](bugs/7420-mixed-log-panics.md) Restored nodes panicked at every start
+- [502](bugs/7502-copy-deletes-archived-records.md) A copy of a cluster deletes the original's archived records
+- [596](bugs/7596-burst-meets-a-suspension.md) A burst of the simulator met a suspension
+- [598](bugs/7598-refused-copy-waits-for-outdated-free-space.md) A node refused a copy for ever after its disk was briefly full
+- [601](bugs/7601-one-machine-becomes-a-quorum.md) A move made one machine a quorum
+- [602](bugs/7602-update-passes-an-acknowledged-transaction.md) An update passed an acknowledged transaction
+- [604](bugs/7604-recovery-from-a-replaced-node.md) `recover-group` restarted from a node that was replaced long ago
+- [605](bugs/7605-root-without-its-feed-version.md) A warm table's root was created without its feed version
+- [606](bugs/7606-conversion-frees-what-it-could-not-read.md) The conversion destroyed intact data after a passing read error
+- [607](bugs/7607-empty-page-hides-old-records.md) GetRecords returns an empty page in place of old records
+- [608](bugs/7608-paused-pass-applies-old-retention.md) A paused pass of trimming deletes an unexpired record
+- [609](bugs/7609-upload-below-the-mount-point.md) An upload below the mount point of an unmounted volume counts as archived
+- [610](bugs/7610-import-skips-files.md) An import skipped files and exited with 0
+- [611](bugs/7611-refused-batch-is-partly-applied.md) A BatchWriteItem got 400 although its writes were stored
+- [612](bugs/7612-example-consumer-yields-nothing.md) The example consumer silently yields nothing
+- [613](bugs/7613-partition-key-order.md) A partition key's records were not in the order of its writes
+- [614](bugs/7614-foreign-sequence-number-skips-records.md) A sequence number of another shard or of the future skips records
+- [615](bugs/7615-short-outages-shorten-a-query.md) Six short outages shortened a Query page
+- [620](bugs/7620-rollback-leaves-stream-consumer-wrong.md) After a rollback, stream consumers continue with undone changes
+- [621](bugs/7621-partial-restore-bounds-and-import-tags.md) A restore of one table drops tokens, one clock shifts the bounds, and a deposed import sets its tags back
+- [630](bugs/7630-log-entry-exceeds-a-frame.md) A leader logged an entry that it could not send
+- [631](bugs/7631-full-disk-stops-stream-expiry.md) A stream that fills the disks never expires
+- [632](bugs/7632-underestimated-merge-fills-the-disk.md) An underestimated merge filled the disk, and repeated for ever
+- [633](bugs/7633-medium-error-is-not-repaired.md) A bad sector, as real disks report it, was never repaired
+- [634](bugs/7634-conversion-fills-a-shared-volume.md) The conversion filled the volume, and neither release started
+- [635](bugs/7635-restore-with-indexes-keeps-the-disks-full.md) A restore with indexes filled the disks for good
+- [636](bugs/7636-fence-stops-two-intact-replicas.md) A fence stopped two intact replicas of three
+- [637](bugs/7637-known-node-needs-a-quorum-to-enter.md) Groups waited for a running node that could not enter without them
+- [638](bugs/7638-last-node-cannot-grow-after-a-recovery.md) A recovered cluster did not return to three replicas
+- [639](bugs/7639-recovery-cannot-finish.md) `recover-group` could not finish beside a gateway, or near a catalog limit
+- [640](bugs/7640-compressed-store-is-never-repaired.md) A lost store of compressible items never fitted its volume again
+- [641](bugs/7641-old-directory-joins-no-unknown-node.md) A directory of format 8 never joined nodes that it did not know
+- [642](bugs/7642-five-voters-get-no-resume-token.md) A controller of five replicas got no resume tokens
+- [643](bugs/7643-descriptor-limit-and-full-btrfs-volume.md) The limit on open files stopped a snapshot's source, and a full Btrfs volume prevented a start
+- [644](bugs/7644-cutover-cannot-be-completed.md) The cutover from DynamoDB stops, and an unreadable file blocks all restores
+- [645](bugs/7645-planner-and-unequal-shards.md) The planner mishandled processes with other numbers of shards
+- [660](bugs/7660-backfill-floods-one-node.md) A backfill floods one node
+- [663](bugs/7663-unavailable-group-delays-healthy-index-keys.md) An unavailable group delays the index keys of healthy ones
+- [664](bugs/7664-memory-outside-the-budget.md) Memory outside the budget
+- [665](bugs/7665-hot-item-collapses.md) A hot item collapses above 4,096 waiting transactions
+- [666](bugs/7666-listings-take-unbounded-memory.md) The retention and an import of one file hold whole listings
+- [672](bugs/7672-split-size-without-a-unit.md) `--split-size 64` made 400,000 leaves
+- [673](bugs/7673-failover-leaks-tombstones.md) A failover leaks the tombstones of an index
+- [674](bugs/7674-small-table-expires-behind-a-large-one.md) A small table expires behind a large one
+- [675](bugs/7675-admin-request-exceeds-the-memory.md) A read-only key took 1.6 GB of a node with one request
+- [676](bugs/7676-ignored-restriction-gives-an-admin-key.md) A misplaced restriction gave an admin key for every table
+- [677](bugs/7677-a-change-drops-a-setting.md) A routine change drops the encryption, the stream archive or the certificate
+- [678](bugs/7678-errors-and-audit-lines.md) Errors printed control characters, and the audit log omitted commands
+- [680](bugs/7680-no-alert-for-lost-redundancy.md) No alert reported lost redundancy while the missing node ran
+- [681](bugs/7681-index-without-a-quorum-looks-current.md) An index without a quorum looked current
+- [682](bugs/7682-console-is-healthy-beside-warnings.md) The console said "Healthy" beside warnings of `status`
+- [683](bugs/7683-console-waits-after-a-silence.md) The console stayed stale after its node resumed
+- [685](bugs/7685-haproxy-retries-stopped-nodes.md) The shipped `haproxy.cfg` answered 503 when two nodes stopped together
+- [687](bugs/7687-valid-calls-are-refused.md) Three valid calls were refused
+- [688](bugs/7688-unlisted-differences.md) Requests whose result differs from DynamoDB
+- [689](bugs/7689-misleading-reports.md) Reports that pointed to the wrong cause
+- [695](bugs/7695-test-counts-an-unfinished-upload.md) A test counted an unfinished upload as an object
+- [696](bugs/7696-size-check-of-lists.md) The simulator's size check was wrong for two kinds of reply
+- [697](bugs/7697-no-check-of-real-time-order.md) No check compared a stream's order with real time
+- [697](bugs/7697-seeds-without-feeds.md) Some seeds checked no index, stream or backup
+- [700](bugs/7700-repeated-restore-adopts-lost-tables.md) A restore that is repeated after `recover-group` has items of the interrupted one
+- [701](bugs/7701-recovered-state-stops-the-backup.md) After `recover-group`, the backup never advances again
+- [703](bugs/7703-leaders-check-the-previous-indexes.md) Leaders checked writes against the previous indexes after UpdateTable
+- [704](bugs/7704-checked-item-never-expires.md) An expired item that transactions keep checking is not deleted
+- [705](bugs/7705-returning-follower-fails-small-batches.md) A returning follower failed small batches
+- [706](bugs/7706-stored-maps-lack-a-logged-version.md) After a crash, no node had the map that its groups required
+- [708](bugs/7708-transaction-waits-behind-its-own-check.md) A transaction waited behind a read that its own check blocked
+- [715](bugs/7715-import-accepts-an-incomplete-file.md) An import succeeds although a file is empty or was replaced
+- [716](bugs/7716-restore-names-expired-times.md) A refused restore names expired times, and a ticket's table cannot be deleted
+- [725](bugs/7725-new-group-in-two-zones.md) A new group was placed in two of three zones
+- [726](bugs/7726-archived-position-beyond-the-log.md) An archived position beyond the end of a change log made its size negative
+- [727](bugs/7727-removal-that-no-node-stores.md) `remove-node` succeeded although no node had stored the removal
+- [728](bugs/7728-operator-who-follows-status.md) The simulator's operator now follows what `status` advises
+- [740](bugs/7740-follower-never-frees-its-disk.md) A follower that has run to 0 B never frees its disk
