@@ -19,7 +19,7 @@ A leader refuses writes only when its majority needs a full disk, so the third n
 
 1. A follower refuses entries once a checkpoint of its buffers would leave less than a quarter of the reserve, unless a commit needs it. A leader prefers any voters that are in sync to such a member that lags.
 2. After 10 s of refusals, the node requests a snapshot for its largest refusing replica, and the leader stops retaining the log for it. The delay doubles with each request, so a volume that another program has filled costs few stores.
-3. A copy that has paused for 30 s below the reserve starts again.
+3. A paused copy starts again. A timeout of 30 s did that at first; [bug 720](7720-paused-copy-keeps-a-disk-full.md) replaced it.
 
 No encoding changes. The exhaustion and the request are the two largest values of `window_bytes`, which a leader of 0.2.0 reads as a window without a limit. Such a leader ignores the request.
 
@@ -33,7 +33,6 @@ No encoding changes. The exhaustion and the request are the two largest values o
 ## Cost
 
 A follower whose volume another program fills lags at once, instead of when its log is blocked. If that lasts 10 s while its groups are written, it can delete a store that it must copy again.
-A disk that is too small for its replicas receives a part of a copy about every 30 s.
 
 ## Tests and what remains
 

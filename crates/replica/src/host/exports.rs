@@ -217,7 +217,8 @@ impl ReplicaHost {
         }
     }
 
-    /// Drops the exports that nobody uses, and on a full disk those that keep more space than is free.
+    /// Drops the exports that nobody uses, and on a full disk those that keep more space than is free. A paused one is
+    /// dropped if a new one would fit into what its receiver has stored, since that receiver may be waiting for space.
     pub(super) fn expire_exports(&mut self) {
         let context = &mut self.context;
         let storage = &context.storage;
@@ -227,8 +228,19 @@ impl ReplicaHost {
             let is_wasteful = storage.is_below_disk_reserve()
                 && matches!(&copy.phase, Phase::Pinned(_, export)
                     if export.measure_obsolete_bytes() > storage.get_statistics().free_disk_bytes);
-            !is_wasteful && copy.idle_ticks <= IDLE_TIMEOUTS * context.election_ticks
+            let is_outdated = copy.verified_bytes > 0
+                && copy.paused_ticks.is_multiple_of(context.election_ticks)
+                && !storage.is_checkpoint_running()
+                && (storage.export_spaces(copy.store_id.get_spaces()))
+                    .is_some_and(|export| export.get_size_bytes() < copy.verified_bytes);
+            !is_wasteful && !is_outdated && copy.idle_ticks <= IDLE_TIMEOUTS * context.election_ticks
         });
+        // Only a checkpoint brings the latest deletions into that comparison.
+        let period_ticks = IDLE_TIMEOUTS * context.election_ticks;
+        let is_due = |copy: &OutgoingCopy| copy.verified_bytes > 0 && copy.paused_ticks.is_multiple_of(period_ticks);
+        if context.exports.by_id.values().any(is_due) {
+            context.storage.request_checkpoint();
+        }
     }
 }
 

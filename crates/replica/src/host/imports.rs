@@ -52,8 +52,6 @@ struct IncomingCopy {
     idle_ticks: u32,
     /// The ticks since the source last answered.
     silent_ticks: u32,
-    /// The ticks for which the free space has been below the disk reserve.
-    full_disk_ticks: u32,
 }
 
 impl IncomingCopy {
@@ -174,7 +172,6 @@ impl ReplicaHost {
                 checkpoint_id: None,
                 idle_ticks: 0,
                 silent_ticks: 0,
-                full_disk_ticks: 0,
             }
         });
         (incoming.leader, incoming.priority, incoming.idle_ticks) = (leader, priority, 0);
@@ -277,12 +274,10 @@ impl ReplicaHost {
         let context = &mut self.context;
         self.imports.tick_count = self.imports.tick_count.wrapping_add(1);
         self.oversized_copies.handle_tick(IDLE_TIMEOUTS * context.election_ticks);
-        let (mut expired_ids, mut oversized_ids, mut paused_ids) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut expired_ids, mut oversized_ids) = (Vec::new(), Vec::new());
         for (&group_id, incoming) in &mut self.imports.by_group {
             incoming.idle_ticks += 1;
             incoming.silent_ticks = incoming.silent_ticks.saturating_add(1);
-            incoming.full_disk_ticks =
-                if context.storage.is_below_disk_reserve() { incoming.full_disk_ticks.saturating_add(1) } else { 0 };
             if self.imports.tick_count.is_multiple_of(LONG_PAUSE_TICKS) {
                 let window_bytes = WINDOW_CHUNKS * context.config.snapshot_chunk_bytes.max(1) as u64;
                 incoming.paused_limit_bytes = incoming.window.get_received_bytes() + window_bytes;
@@ -294,15 +289,11 @@ impl ReplicaHost {
                 continue;
             } else if is_new_member && context.storage.is_below_disk_reserve() {
                 oversized_ids.push(group_id);
-            } else if incoming.full_disk_ticks > IDLE_TIMEOUTS * context.election_ticks {
-                // Its own files can be what fills the disk, and the group can have deleted their data since.
-                paused_ids.push(group_id);
             } else {
                 incoming.window.handle_tick().into_iter().for_each(|offsets| incoming.send_request(context, offsets));
             }
         }
         expired_ids.into_iter().for_each(|group_id| self.discard_import(group_id));
-        paused_ids.into_iter().for_each(|group_id| self.fail_import(group_id, None));
         oversized_ids.into_iter().for_each(|group_id| self.discard_oversized_import(group_id));
     }
 

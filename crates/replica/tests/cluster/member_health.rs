@@ -242,6 +242,41 @@ fn test_voter_that_returns_with_a_full_disk_gives_up_its_obsolete_store() {
 }
 
 #[test]
+fn test_copy_that_has_filled_the_disk_starts_again_once_the_store_has_shrunk() {
+    // The copy is so slow that it pauses within the disk reserve.
+    let config = ReplicaConfig {
+        log_memory_bytes: 256 << 10,
+        snapshot_chunk_bytes: 32 << 10,
+        snapshot_bytes_per_second: 2 << 20,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::with_group(3, config);
+    cluster.kill_process(2);
+    for index in 0..100u8 {
+        let value = Bytes::from(vec![0; 256 << 10]);
+        let effect = Effect::Put { column: Column(9), key: Key::copy_from_slice(&[index]), value };
+        cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.write_durably(GROUP);
+    }
+    let disk = cluster.machines[2].disk.clone();
+    disk.set_capacity(disk.get_used_bytes() + (16 << 20));
+    cluster.start_machine(2);
+    cluster.run_for(30 * SECOND);
+    let sent_bytes = cluster.get_host(0).get_statistics().sent_snapshot_bytes;
+    assert!(sent_bytes > 0 && cluster.get_host(2).get_storage().get_health().is_full, "sent_bytes={sent_bytes}");
+    cluster.run_for(30 * SECOND);
+    assert_eq!(cluster.get_host(0).get_statistics().sent_snapshot_bytes, sent_bytes, "a useless copy is repeated");
+
+    let effect = Effect::DeleteRange { column: Column(9), range: KeyRange::ALL };
+    cluster.get_host(0).get_leader_store(GROUP).unwrap().write(effect);
+    cluster.write_durably(GROUP);
+    cluster.get_host(0).begin_checkpoint();
+    let elapsed = cluster.run_until(60 * SECOND, |cluster| cluster.is_replicated());
+    assert!(elapsed.is_some(), "the copy of the deleted keys keeps the disk full");
+    cluster.verify_groups();
+}
+
+#[test]
 fn test_copy_that_waits_for_room_does_not_keep_another_group_from_freeing_it() {
     const SHRINKING_GROUP: GroupId = GroupId(GROUP.0 + 1);
     let mut cluster = Cluster::with_group(3, ReplicaConfig { log_memory_bytes: 256 << 10, ..Default::default() });
