@@ -30,3 +30,18 @@ A refusal of all marks but one in 30 s would not have worked, because a round ne
 `test_long_pause_of_one_coordinator_does_not_age_the_records_of_another`.
 
 A full disk still takes no delivery. Records that are queued for it, and all later ones, expire only after space is freed, for example by the expiry of earlier records or by `delete-streams`.
+
+## Still open: an outage that fills the disks
+
+The independent test of clients showed that the last paragraph can be a cycle. Two of five nodes were down until a stream with a retention of 10 s had filled the other volumes. The oldest queued record dated from the start of the outage,
+and its owner was full, so `delivered` never advanced and none of the 343 MB could expire. That happened twice, with disks near 0 bytes. One run with the fixes of [bug 635](7635-restore-with-indexes-keeps-the-disks-full.md) recovered within 45 s, but only one of its disks was below the reserve.
+
+No fix was built. These were considered:
+
+| Option | Objection |
+| --- | --- |
+| Deliver to a full disk without a limit | A queue can have 256 MiB, which is the whole reserve, and nothing may expire for a day. |
+| Deliver while half of the reserve is left | The leader is usually the one voter that is not full, and does not know its followers' free space. |
+| Lend each group a few megabytes for its oldest records, and let trimming repay that | A batch that holds the oldest record also holds later ones, so several queues can use up the loan before any of it expires. One record at a time is too slow, since a record ages only from its delivery on. |
+
+The guide and `status` now say that a shorter retention frees only the records that are older than the lag. `test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk` is expected to fail.

@@ -182,6 +182,20 @@ fn test_stream_is_trimmed_on_a_full_disk() {
     assert_eq!([header_key, key].map(|key| cluster.read_item(&key).is_some()), [true, false]);
 }
 
+/// No later record can expire before this one is delivered.
+#[test]
+#[should_panic(expected = "known issue 631")]
+fn test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk() {
+    let cluster = &mut add_stream(None);
+    let key = StreamSeries::Shard(0).build_key(FEED, StreamPosition::new(Timestamp(10), ROOT));
+    mark_group(cluster, ROOT, Timestamp(0), Timestamp(9));
+    cluster.fill_disk(ROOT);
+    let value = FeedValue { version: Timestamp(10), payload: Some(b"record"[..].into()) };
+    submit_feed_request(cluster, ROOT, FeedRequest::Apply(vec![(key.clone(), value)]));
+    cluster.run_for(Duration::from_secs(1));
+    assert!(cluster.read_item(&key).is_some(), "known issue 631");
+}
+
 #[test]
 fn test_marks_on_a_full_disk_advance_rarely_and_stay_below_later_changes() {
     let cluster = &mut add_stream(None);
