@@ -1,5 +1,7 @@
 # Bug 540: clients in rotation collect on a node whose network is saturated
 
+This is also listed as bug 670.
+
 **Found by** the runs on 24 machines without gateways ([entry 951](../decisions/951-the-recommended-cluster.md)). They served 19,000 to 44,000 item writes/s against 48,000 with 7d50ad21, with a far worse tail, which looked like a regression.
 
 **It is none.** Each build ran with its own generator, and that of 7d50ad21 skips a busy endpoint ([entry 820](../decisions/820-endpoints-in-rotation.md)). `saturated_link.py` limits one node of nine to 1,000 packets a second.

@@ -31,6 +31,9 @@ struct TestCluster {
     /// Those that the leader gets while a request waits.
     awaited_watermarks: Cell<Watermarks>,
     is_disk_full: Cell<bool>,
+    /// A reader's request for an object ends only at its deadline, after which its other requests are refused.
+    is_archive_stalled: Cell<bool>,
+    is_deadline_exceeded: Cell<bool>,
     /// The objects below the mount point, and those on the volume.
     objects: RefCell<[BTreeMap<String, Bytes>; 2]>,
     is_mounted: Cell<bool>,
@@ -195,6 +198,9 @@ impl TestCluster {
 
 impl FeedClient for TestCluster {
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+        if self.is_deadline_exceeded.get() {
+            return Err(ClientError::Refused("the deadline has passed".into()));
+        }
         Ok(match request {
             ClientRequest::Read(keys, _) => ClientResponse::Items([self.items.borrow().get(&keys[0]).cloned()].into()),
             ClientRequest::Query(scan, _) => ClientResponse::Page(self.scan_items(scan.range, scan.direction, 1)),
@@ -275,6 +281,10 @@ impl PageSource for TestCluster {
     }
 
     async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
+        if self.is_archive_stalled.get() {
+            self.is_deadline_exceeded.set(true);
+            return Err("timeout".into());
+        }
         self.get_object(&Location::default(), name, Some(range)).await
     }
 }
@@ -432,4 +442,18 @@ fn test_child_keeps_its_first_records_for_two_retention_periods() {
 #[should_panic(expected = "stated limit 501")]
 fn test_consumer_that_opens_a_child_after_two_retention_periods_skips_no_record() {
     assert_ne!(read_child_after_pause(200), Ok(vec![]), "stated limit 501");
+}
+
+#[test]
+#[should_panic(expected = "known issue 671")]
+fn test_read_from_a_stalled_archive_reports_the_archive() {
+    let cluster = TestCluster::new(3_600);
+    [10, 20].into_iter().for_each(|sequence| cluster.add_record(sequence));
+    cluster.sample_for(10);
+    assert!(cluster.move_records());
+    assert!(cluster.read_sequences(0).is_ok_and(|sequences| sequences.starts_with(&[10])));
+    cluster.is_archive_stalled.set(true);
+    let result = cluster.read_sequences(0);
+    assert!(cluster.is_deadline_exceeded.get());
+    assert_eq!(result, Err(StreamError::Archive("timeout".into())), "known issue 671");
 }

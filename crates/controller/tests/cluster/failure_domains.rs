@@ -147,3 +147,25 @@ fn test_replicas_of_a_lost_zone_are_rebuilt_without_an_operator() {
     let live_counts = cluster.groups.values().map(|group| group.voters.iter().filter(|&&id| id != lost_id).count());
     assert!(live_counts.min() >= Some(3), "known issue 131");
 }
+
+#[test]
+#[should_panic(expected = "known issue 689")]
+fn test_status_explains_a_repair_that_waits_for_the_zone_outage_timeout() {
+    let mut cluster = Cluster::start(1, 6);
+    (0..6).for_each(|index| set_zone(&mut cluster, index, index % 3));
+    cluster.run_admin(0, AdminRequest::Init).unwrap();
+    wait_until_replicated(&mut cluster, 6, 5 * SECOND);
+    [2, 5].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.run_for(10 * SECOND);
+    let message = assert_blocked(&mut cluster, GroupHealth::UnderReplicated, MoveKind::Repair, DomainLevel::Zone);
+    assert!(message.contains("Add a node in another zone"), "message={message}");
+    for index in [6, 7] {
+        cluster.add_node();
+        set_zone(&mut cluster, index, 3);
+    }
+    cluster.run_for(60 * SECOND);
+    let status = get_status(&mut cluster, 0);
+    assert_eq!(status.nodes.len(), 8);
+    let is_repaired = status.groups.iter().all(|group| group.health == GroupHealth::Healthy);
+    assert!(is_repaired || !status.blocked_moves.is_empty(), "known issue 689");
+}

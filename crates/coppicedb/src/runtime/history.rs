@@ -209,4 +209,20 @@ mod tests {
         };
         assert_eq!((list_write_counts(1), list_write_counts(2)), (vec![(8, 1)], vec![(7, 100), (8, 1)]));
     }
+
+    /// Without a quorum the map does not change, and it is the only source of events.
+    #[test]
+    #[should_panic(expected = "known issue 684")]
+    fn test_minute_in_which_every_request_fails_has_an_event() {
+        let mut history = History::default();
+        history.advance_time(SAMPLE_SECONDS);
+        let counts = history.current_minute.0.entry((Some(TableId(1)), Operation::PutItem)).or_default();
+        (0..700).for_each(|_| counts.durations.record_duration(Duration::from_secs(5)));
+        counts.failure_count = 700;
+        history.observe_map(history.map.clone(), 2 * SAMPLE_SECONDS);
+        history.advance_time(2 * SAMPLE_SECONDS);
+        let response = history.create_response(&HistoryRequest { since_unix_seconds: 0 });
+        assert_eq!(response.samples[0].operations.len(), 1);
+        assert!(!response.events.is_empty(), "known issue 684");
+    }
 }

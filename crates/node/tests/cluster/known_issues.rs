@@ -1,6 +1,8 @@
 //! Open bugs of docs/reference/known-issues.md. Each test is expected to fail, at the one assertion that names its issue.
 
 use crate::*;
+use coppicedb_budget::JobKind;
+use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -75,4 +77,91 @@ fn test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link() {
     assert_ne!(cluster.find_leader(table.0.root_group_id), slow_index, "the slow node still leads");
     let mean_waiting_count = waiting_counts[3_000..].iter().sum::<usize>() / 1_000;
     assert!(mean_waiting_count < CLIENT_COUNT / 2, "known issue 540: mean_waiting_count={mean_waiting_count}");
+}
+
+fn create_large_put(cluster: &mut Cluster, table: &Table, id: u32) -> ClientRequest {
+    let attributes = format!(r#"{{"id":{{"N":"{id}"}},"data":{{"S":"{}"}}}}"#, "x".repeat(390_000));
+    let mut write = table.create_write(id, 0);
+    write.action.kind = WriteKind::Put(Item::from_json(&attributes).unwrap());
+    ClientRequest::Write(write, CallIdentity::new(cluster.allocate_id().into(), 1))
+}
+
+/// Returns a cluster of three nodes whose table stays in one leaf, and has `item_count` items of 390 KB.
+fn create_single_leaf_cluster(item_count: u32) -> (Cluster, Table) {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, config| {
+        config.settings.split_limits = SplitLimits { size_bytes: 1 << 40, write_rate: u32::MAX, read_rate: u32::MAX };
+        config.replica.log_memory_bytes = 8 << 20;
+        config.replica.min_spill_limit_bytes = u64::MAX;
+    });
+    let table = Table::create_table(&mut cluster);
+    write_large_items(&mut cluster, &table, 0, item_count);
+    (cluster, table)
+}
+
+fn write_large_items(cluster: &mut Cluster, table: &Table, gateway: usize, item_count: u32) {
+    for id in 0..item_count {
+        let request = create_large_put(cluster, table, id);
+        cluster.execute_request(gateway, request).unwrap();
+        cluster.advance_time(Duration::from_millis(10));
+    }
+}
+
+/// One node coordinates every backfill, so its budget limits the rate of a cluster of any size.
+#[test]
+#[should_panic(expected = "known issue 667")]
+fn test_backfill_is_charged_only_to_the_node_that_reads_the_items() {
+    let (mut cluster, table) = create_single_leaf_cluster(20);
+    let hash_attributes = vec![KeyAttribute { name: "id".into(), key_type: KeyType::Number }];
+    let index = IndexRecord {
+        name: "by_id".into(),
+        schema: IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly },
+        is_local: false,
+        provisioned_throughput: None,
+        feed_id: IndexRecord::NO_FEED,
+        is_backfilling: true,
+    };
+    let (changes, call) = (vec![TableChange::CreateIndex(index)], CallIdentity::new(cluster.allocate_id().into(), 1));
+    let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
+    cluster.execute_request(0, ClientRequest::Catalog(update)).unwrap();
+    cluster.advance_time(SECOND);
+    // This harness runs no coordinator of feeds, so the test starts the feed and requests a page.
+    let feed_id = cluster.get_node(0).get_map().feeds.iterate_table_feeds(table.0.id).next().unwrap().id;
+    let feed_version = cluster.get_node(0).get_map().feeds.version;
+    let barriers = CatalogRequest::CompleteFeedBarriers { feed_version, start: Timestamp(1), end: Timestamp(1) };
+    cluster.execute_request(0, ClientRequest::Catalog(barriers)).unwrap();
+    cluster.advance_time(SECOND);
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let coordinator = (leader + 1) % 3;
+    let request = GroupRequest::Feed(Box::new(FeedRequest::Backfill { feed_id, range: table.0.id.get_range() }));
+    let job = ClientRequest::Job(Box::new(JobRequest::Call { group_id: None, request }));
+    let result = cluster.execute_request(coordinator, job);
+    assert!(matches!(result, Ok(ClientResponse::Job(JobResponse::Call(Ok(_))))), "result={result:?}");
+    let [leader_cost, coordinator_cost] = [leader, coordinator]
+        .map(|index| cluster.get_node(index).get_metrics().budget.costs[JobKind::Backfill as usize]);
+    assert!(!leader_cost.is_zero());
+    assert!(2 * coordinator_cost < leader_cost, "known issue 667: {coordinator_cost:?} of leader_cost={leader_cost:?}");
+}
+
+/// Every frame for the node waits behind the appends. These links never close, so no append is sent twice.
+#[test]
+#[should_panic(expected = "known issue 707")]
+fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
+    for (link_bytes_per_second, message) in [(125e6, "the control has failed"), (6.25e6, "known issue 707")] {
+        let (mut cluster, table) = create_single_leaf_cluster(0);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        let controller = cluster.find_leader(GroupId::CONTROLLER);
+        let follower = (0..3).find(|index| ![leader, controller].contains(index)).unwrap();
+        cluster.crash_node(follower);
+        write_large_items(&mut cluster, &table, leader, 250);
+        cluster.link_bytes_per_second = link_bytes_per_second;
+        cluster.start_node(follower);
+        let read_durations = (0..200).map(|_| {
+            cluster.advance_time(Duration::from_millis(100));
+            let started_at = cluster.now;
+            table.read_items(&mut cluster, follower, 250..251);
+            cluster.now - started_at
+        });
+        let max_duration = read_durations.max().unwrap();
+        assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
+    }
 }

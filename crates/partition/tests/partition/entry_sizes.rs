@@ -187,3 +187,24 @@ fn test_write_is_refused_while_too_many_streams_would_capture_it() {
         }
     }
 }
+
+/// Admission counts the bytes of the request, which are under 1 KB.
+#[test]
+#[should_panic(expected = "known issue 661")]
+fn test_small_transaction_queues_no_copy_of_each_large_item_for_each_index() {
+    let mut cluster = create_captured_cluster(20, None);
+    let keys = create_keys(10);
+    keys.iter().for_each(|key| cluster.write_item(create_large_put(key)));
+    let initial_bytes = cluster.count_stored_bytes();
+    let attempt = cluster.issue_attempt_id();
+    let ledger_key = create_ledger_key("token");
+    let writes = keys.iter().map(|key| create_add(key, 1)).collect();
+    let prepare =
+        Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
+    let request_id = cluster.submit_request(ROOT, GroupRequest::Prepare(prepare));
+    let Some(Vote::Yes(timestamp)) = cluster.take_vote(request_id) else { panic!("the prepare has failed") };
+    cluster.submit_request(ROOT, GroupRequest::Commit { attempt, keys: keys[..].into(), timestamp });
+    cluster.advance_time(Duration::from_millis(1));
+    let queued_bytes = cluster.count_stored_bytes() - initial_bytes;
+    assert!(queued_bytes <= 16 << 20, "known issue 661: queued_bytes={queued_bytes}");
+}
