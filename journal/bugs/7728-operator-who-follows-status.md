@@ -8,6 +8,7 @@ In half of the seeds, every group must also serve before that machine returns.
 
 **Results.** A first version, without the removal and the replacement, passed 1,300 seeds. With them, one of 1,100 seeds failed, which is [bug 727](7727-removal-that-no-node-stores.md).
 At first every seed with a removal failed, but the test was wrong: it waited for `status` to list the node as removed, and that omits a removed node without replicas.
+Seven of 1,500 further seeds failed because the operator did not repeat a removal that a waiting node had refused. It now does.
 
 **Not covered.** The operator knows which disks are current and which are lost. These seeds have no `recover-group`, no rollback, no controller of five replicas and no node of an older release.
 The independent test of the operator's tools found three further waits in fences, two of them with such a controller or such a node ([bug 636](7636-fence-stops-two-intact-replicas.md)).

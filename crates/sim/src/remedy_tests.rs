@@ -151,7 +151,13 @@ async fn run_outages(simulation: &Simulation) -> Result<()> {
     let second_machine = rng.bool().then(|| stop_random_machine(simulation, &mut rng));
     let node_id = simulation.get_world().machines[first_machine].node_id;
     if let Some(node_id) = node_id.filter(|_| absence == Absence::Removed) {
-        simulation.remove_node(node_id).await;
+        let removal = async {
+            while simulation.send_admin_request(AdminRequest::RemoveNode { node_id }).await.is_none() {
+                simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        simulation.run_phase("first removal", PHASE_TIMEOUT, removal).await?;
     }
     if absence == Absence::Replaced && simulation.get_world().machines.len() < MAX_MACHINE_COUNT {
         simulation.get_world().add_machine();

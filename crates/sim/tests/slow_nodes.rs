@@ -20,7 +20,8 @@ fn run_disturbances(disturbances: &str) -> Counters {
 #[track_caller]
 fn assert_leaderships_leave(disturbance: &str) {
     let counters = run_disturbances(disturbance);
-    assert_eq!(counters["node degraded"], 3);
+    assert_eq!(counters["disturbed node degraded"], 3);
+    assert_eq!(counters["unexpected degradation"], 0);
     assert_eq!(counters["leadership kept despite a disturbance"], 0);
 }
 

@@ -202,14 +202,22 @@ fn test_only_groups_with_a_second_impaired_member_replace_a_stopped_node_at_once
         simulation.stop_cleanly(0).await;
         simulation.require_constant_targets(5 * SECOND).await?;
         let group_ids = simulation.list_target_groups(0);
-        let (full_machine, expected_ids) = (1..9)
-            .map(|machine| (machine, &group_ids - &simulation.list_target_groups(machine)))
-            .find(|(_, other_ids)| (1..group_ids.len()).contains(&other_ids.len()))
+        // The controller has five replicas, so a second impaired one does not decide whether it waits.
+        let (full_machine, shared_ids) = (1..9)
+            .filter(|&machine| !(&group_ids & &simulation.list_target_groups(machine)).contains(&GroupId::CONTROLLER))
+            .map(|machine| (machine, &group_ids & &simulation.list_target_groups(machine)))
+            .find(|(_, shared_ids)| (1..group_ids.len()).contains(&shared_ids.len()))
             .context("no machine shares only some groups with machine 0")?;
         simulation.get_world().machines[full_machine].disk.set_free_bytes(100_000);
+        // The limit on copies can let a group replace only its full member, and it then has no second impaired one.
         simulation.sleep_for(5 * SECOND).await;
+        let repaired_ids = &shared_ids - &simulation.list_target_groups(full_machine);
         let kept_ids = simulation.list_target_groups(0);
-        ensure!(kept_ids == expected_ids, "the stopped node has kept_ids={kept_ids:?}, expected_ids={expected_ids:?}");
+        let expected_ids = &group_ids - &shared_ids;
+        ensure!(
+            &kept_ids - &repaired_ids == expected_ids && kept_ids != group_ids,
+            "the stopped node has kept_ids={kept_ids:?}, expected_ids={expected_ids:?}, repaired_ids={repaired_ids:?}"
+        );
         simulation.get_world().machines[full_machine].disk.set_free_bytes(1 << 40);
         simulation.get_world().start_process(0);
         Ok(())
@@ -229,6 +237,9 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
     run_test(0, 12, async |simulation| {
         simulation.set_repair_timeouts(RepairTimeouts { zone_outage_seconds: Some(40), ..Default::default() }).await;
         let own_group_ids = simulation.list_target_groups(0);
+        // Two of the controller's five replicas can be in this zone, and it then has a repair of its own.
+        let is_controller_repaired =
+            [3, 6, 9].into_iter().any(|machine| simulation.list_target_groups(machine).contains(&GroupId::CONTROLLER));
         simulation.get_world().machines[0].disk.set_free_bytes(7 * TABLE_BYTES);
         [3, 6, 9].into_iter().for_each(|machine| simulation.get_world().stop_process(machine, Termination::PowerLoss));
         let (mut blocked_moves, mut capacity_bytes) = (Vec::new(), 0);
@@ -239,7 +250,10 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
             let response = simulation.send_admin_request_to(0, AdminRequest::Status).await;
             let Some(AdminResponse::Status(status)) = response else { continue };
             for group in status.groups.iter().filter(|group| own_group_ids.contains(&group.id)) {
-                ensure!(group.health == GroupHealth::Healthy, "the repair of other groups has impaired {group:?}");
+                let may_move = group.id == GroupId::CONTROLLER && is_controller_repaired;
+                let is_healthy =
+                    group.health == GroupHealth::Healthy || (may_move && group.health == GroupHealth::Moving);
+                ensure!(is_healthy, "the repair of other groups has impaired {group:?}");
             }
             let node_id = simulation.get_world().machines[0].node_id;
             let node = status.nodes.iter().find(|node| Some(node.id) == node_id).context("machine 0 is not listed")?;

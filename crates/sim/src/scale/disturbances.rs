@@ -1,9 +1,11 @@
 //! Short changes of the load, the machines or the network, on which designs of flow control are compared.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use coppicedb_protocol::{GroupId, NodeId};
+use coppicedb_node::Node;
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, NodeId};
 
 use super::monitor::iterate_nodes;
 use super::traffic::Traffic;
@@ -48,11 +50,22 @@ fn count_transfers(world: &World) -> u64 {
 }
 
 /// Counts the groups that `machines` lead although another machine has a voter, and the transfers since a time at which
-/// their number was `earlier_transfer_count`.
-fn record_leaderships(world: &mut World, machines: &[MachineIndex], earlier_transfer_count: u64) {
+/// their number was `earlier_transfer_count`. One of `machines_at_limit` may lead while it is displaced.
+fn record_leaderships(
+    world: &mut World,
+    machines: &[MachineIndex],
+    machines_at_limit: &[MachineIndex],
+    earlier_transfer_count: u64,
+) {
     let is_affected = |&node_id: &NodeId| world.find_machine(node_id).is_some_and(|index| machines.contains(&index));
     let mut kept_count = 0;
-    for node in iterate_nodes(world).filter(|node| is_affected(&node.get_node_id())) {
+    let is_displaced = |node: &Node| {
+        let metrics = node.get_metrics();
+        let is_at_limit =
+            world.find_machine(node.get_node_id()).is_some_and(|index| machines_at_limit.contains(&index));
+        is_at_limit && metrics.degradation_count > 0 && metrics.degradation.is_none()
+    };
+    for node in iterate_nodes(world).filter(|node| is_affected(&node.get_node_id()) && !is_displaced(node)) {
         let statuses = node.iterate_partition_leaders().filter_map(|(id, _, _)| node.get_replica_host().get_status(id));
         kept_count += statuses.filter(|status| !status.voters.iter().all(is_affected)).count() as u64;
     }
@@ -60,9 +73,41 @@ fn record_leaderships(world: &mut World, machines: &[MachineIndex], earlier_tran
     world.add_count("leader transfer in a disturbance", count_transfers(world).saturating_sub(earlier_transfer_count));
 }
 
+/// Returns those of `machines` of whose peers at least a third are among them too. The limit on degraded nodes can
+/// displace such a one, which then relapses.
+fn list_machines_at_limit(world: &World, map: &ClusterMap, machines: &[MachineIndex]) -> Vec<MachineIndex> {
+    let list_members =
+        |group: &GroupRecord| Vec::from_iter(group.members.iter().filter_map(|&id| world.find_machine(id)));
+    let is_at_limit = |machine: &MachineIndex| {
+        let groups = map.groups.values().map(list_members).filter(|members| members.contains(machine));
+        let neighbourhood = BTreeSet::from_iter(groups.flatten());
+        let affected_peers = machines.iter().filter(|other| *other != machine && neighbourhood.contains(other));
+        3 * affected_peers.count() >= neighbourhood.len()
+    };
+    machines.iter().copied().filter(is_at_limit).collect()
+}
+
+fn record_degradations(world: &mut World, machines: &[MachineIndex], machines_at_limit: &[MachineIndex]) {
+    let (mut affected_count, mut unexpected_count) = (0, 0);
+    for node in iterate_nodes(world) {
+        let count = node.get_metrics().degradation_count;
+        match world.find_machine(node.get_node_id()).filter(|index| machines.contains(index) && count > 0) {
+            Some(index) => {
+                affected_count += 1;
+                unexpected_count += count.saturating_sub(if machines_at_limit.contains(&index) { 2 } else { 1 });
+            }
+            None => unexpected_count += count,
+        }
+    }
+    world.add_count("disturbed node degraded", affected_count);
+    world.add_count("unexpected degradation", unexpected_count);
+}
+
 impl Scenario {
     pub(super) async fn run_disturbance(&self, disturbance: Disturbance, traffic: &Traffic) -> Result<()> {
         let machines = self.choose_machines(disturbance)?;
+        let map = self.simulation.find_latest_map().context("no node is running")?;
+        let machines_at_limit = list_machines_at_limit(&self.simulation.get_world(), &map, &machines);
         self.toggle_disturbance(disturbance, &machines, traffic, true);
         if machines.len() <= AFFECTED_MACHINE_COUNT {
             traffic.set_slow_gateways(&machines);
@@ -70,11 +115,12 @@ impl Scenario {
         let served_count = traffic.get_served_count();
         let transfer_count = count_transfers(&self.simulation.get_world());
         self.observe_cluster(&format!("{disturbance:?}"), self.get_disturbance_duration()).await;
-        record_leaderships(&mut self.simulation.get_world(), &machines, transfer_count);
+        record_leaderships(&mut self.simulation.get_world(), &machines, &machines_at_limit, transfer_count);
         self.simulation.get_world().add_count("served in disturbances", traffic.get_served_count() - served_count);
         self.toggle_disturbance(disturbance, &machines, traffic, false);
         self.observe_cluster(&format!("recovery from {disturbance:?}"), RECOVERY_DURATION).await;
         traffic.set_slow_gateways(&[]);
+        record_degradations(&mut self.simulation.get_world(), &machines, &machines_at_limit);
         Ok(())
     }
 
