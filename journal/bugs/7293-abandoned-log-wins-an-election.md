@@ -24,7 +24,7 @@ That is also an ordinary restore, which they must repair. So the operator names 
 
 A name without such a proof stops nobody. The flag can therefore stay in a unit file, or reach the nodes in a rolling restart, and a new node needs none.
 
-**Limits.** Later nodes that reach no restored node go on serving. The third case remains without the flag, or if the later nodes get the same name; `test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones` shows it, and is expected to fail.
+**Limits.** Later nodes that reach no restored node go on serving. The third case remains without the flag, and can remain if the later nodes get the same name; `test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones` shows it, and is expected to fail.
 
 **Tests,** in `crates/node/tests/cluster/rollbacks.rs` and `histories.rs`:
 

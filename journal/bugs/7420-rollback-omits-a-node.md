@@ -30,7 +30,15 @@ Two leaks remained in the first version that was committed.
 - With 20 nodes, the omitted one has stamps of only some. The others took its later map and routes before it had a proof, so a table whose deletion was rolled back and a migrated range stayed unreadable. A node now withholds both until its peers show that they were not rolled back.
 - In 2 of 70 seeds, restored nodes got the later map or later stamps, and then refused each other. A shard whose groups had been idle since the snapshot had kept its stamp, and passed for current. A shard now also takes a new stamp for a new map, and for a change on a nearby shard.
 
-Snapshots that are taken one after another from running nodes used to start, with torn transactions, and are now refused. They can be all that an operator has, so `--accept-mixed-disks` discards the peers' stamps.
+The independent test of histories then found three faults in the use of `--history`.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Of three nodes, the omitted one got the same name, and silently undid the rollback. | A node took its own name for a known one. | Its own name is known only once most members of its groups have it in their stamps. Until then, it repairs no peer. |
+| Snapshots of different times tore transactions under a clean `status`, once the refusing nodes had restarted. | The same. Each node repaired the earlier ones, and a repair covered 2^20 further stamps, which erased the later nodes' proofs. | A repair also covers only the reported stamp. |
+| In a second rollback, one omitted node made all correct nodes refuse. | One unknown name stopped a node, although its own was new too. | If neither history follows the other, the majority decides. |
+
+Snapshots that are taken one after another from running nodes used to start, with torn transactions, and are refused with `--history`. They can be all that an operator has, so `--accept-mixed-disks` discards the peers' stamps.
 
 **Cost.**
 

@@ -9,3 +9,6 @@
 **Limit.** Only those new seeds also follow indexes and streams from before the snapshots through the rollback. No seed follows a backup through a rollback, or a feed or a backup through the recovery of a group.
 
 **Test.** `test_omitted_node_seeds_pass` in `crates/sim/tests/seeds.rs` requires that feeds and a restore were verified.
+
+**Not explained.** In one of about 200 runs of lost-group seeds with this change, a feed request for one key was redirected to the same group for 150 s, after the recovery and a later round of faults. It gave no wrong answer.
+The next change altered that seed's timing, and it has not shown again.

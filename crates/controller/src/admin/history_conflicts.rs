@@ -13,7 +13,7 @@ pub enum HistoryConflictKind {
     Refused,
     /// It has rebooted, and every node that it knows is down. Or it has an old disk, and the other voters of a group are.
     AwaitingKnownNode,
-    /// It was rolled back together with all other voters of a group, and the rest of the cluster was not.
+    /// It was rolled back, with all other voters of a group or under a new `--history`, and the rest of the cluster was not.
     RolledBack,
 }
 

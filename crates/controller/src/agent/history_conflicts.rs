@@ -17,16 +17,17 @@ const OLD_COPY_PROBLEM: &str = "its data directory is a copy from before other n
 const REFUSAL_PROBLEM: &str = "the controller refuses it, because it joined in a history that a rollback has abandoned, or \
     left the cluster too long ago; its data directory must be emptied";
 const ABANDONED_PROBLEM: &str = "the other nodes were rolled back without it, so it refuses requests; stop it, and either \
-    restore its snapshot from the same stop, or remove it and empty its data directory";
-const ROLLED_BACK_PROBLEM: &str = "it was rolled back, as were all voters of a group, while other nodes run on later data; \
-    either return the latest disks to the rolled-back nodes, or stop the others and complete the rollback";
+    restore its snapshot from the same stop, or remove it and empty its data directory; if the snapshots were taken at \
+    different times, empty no node, and see `coppice node --help` for --accept-mixed-disks";
+const ROLLED_BACK_PROBLEM: &str = "a rollback has given it an older disk than other nodes run on, which they cannot repair; \
+    give all nodes their disks of one time";
 
 /// Why a rollback has separated a node from its peers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RollbackConflict {
     /// The other nodes were rolled back without it.
     Abandoned,
-    /// It was rolled back, and so were all voters of a group.
+    /// It was rolled back, together with all voters of a group or under a new history.
     RolledBack,
     /// It was rolled back, and a peer ignores it until these nodes have shown whether they were too.
     Awaiting(Vec<NodeId>),
@@ -221,7 +222,8 @@ impl Agent {
             }
         }
         let mut conflicts = Vec::from_iter(conflicts);
-        conflicts.dedup_by(|left, right| (&left.peer_address, left.kind) == (&right.peer_address, right.kind));
+        // The first kind of a node is the most specific one.
+        conflicts.dedup_by(|left, right| left.peer_address == right.peer_address);
         conflicts
     }
 }

@@ -1,6 +1,6 @@
 //! Decides whether the groups of the rolled-back peers can replace what those have lost.
 //!
-//! Invariant: only the answers of all its voters show that a group was rolled back. Silence makes a node wait at most.
+//! Invariant: only an operator, or the answers of all its voters, show that a group was rolled back. Silence makes a node wait at most.
 
 use super::lineage::DiskLineage;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId};
@@ -16,6 +16,8 @@ const MIN_VOTER_COUNT: usize = 3;
 pub(super) struct RolledBackPeer {
     pub incarnation: u64,
     pub lost_counter: u64,
+    /// An operator has started it as part of a rollback of all disks, so it is no single old disk.
+    pub has_new_history: bool,
     /// The voters of each group of its process.
     pub groups: Vec<Vec<NodeId>>,
     /// The nodes whose removal it knows. It can have been the only one to hear of that.
@@ -38,7 +40,7 @@ pub(super) enum InquiryVerdict {
     Undecided(Vec<NodeId>),
     /// Each group has a voter that was not rolled back.
     Repairable,
-    /// All voters of a group were rolled back.
+    /// All voters of a group were rolled back, or a rolled-back peer has a new history.
     GroupRolledBack,
     /// The same, and so were most of the processes of which this node has stamps.
     ClusterRolledBack,
@@ -67,6 +69,14 @@ impl InquiryContext<'_> {
 
     fn is_member(&self, node_id: NodeId) -> bool {
         self.map.nodes.contains_key(&node_id) && !self.removed_ids.contains(&node_id)
+    }
+
+    /// Returns whether this node and most members of its groups have worked together in the history `history_id`.
+    pub fn is_history_established(&self, history_id: u64) -> bool {
+        let peer_ids = self.replica_peers.iter().filter(|&&id| self.can_check_peer(id));
+        let stamps = Vec::from_iter(peer_ids.filter_map(|&id| self.lineage.get_peer_stamp(id)));
+        let stamp_count = stamps.iter().filter(|stamp| stamp.history_ids.contains(&history_id)).count();
+        self.lineage.history_ids.contains(&history_id) && 2 * stamp_count > stamps.len()
     }
 
     /// Returns whether `node_id` is a member in another process whose rollback this node could prove.
@@ -101,7 +111,9 @@ impl Inquiry {
             context.list_processes(voters.iter().copied()).len() > 1 && voters.iter().any(|&id| context.is_member(id))
         });
         let rolled_back_count = rolled_back_processes.iter().filter(|&&id| context.is_member(id)).count();
-        if groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
+        let has_new_history =
+            self.rolled_back_peers.iter().any(|(&id, peer)| peer.has_new_history && context.is_member(id));
+        if has_new_history || groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
             let process_count = context.list_processes(checked_ids.into_iter()).len() + 1;
             return if 2 * rolled_back_count > process_count {
                 InquiryVerdict::ClusterRolledBack

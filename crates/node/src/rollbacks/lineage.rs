@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 const MAX_RUN_COUNT: usize = 64;
 const MAX_HISTORY_COUNT: usize = 8;
 const MAX_PEER_COUNT: usize = 256;
-/// Other nodes can hold later stamps of a lost run than the node that has reported it.
-const REPAIR_MARGIN: u64 = 1 << 20;
+/// No truncation of the log loses more stamps than this.
+const TRUNCATION_MARGIN: u64 = 1 << 20;
 
 /// One durable state of a data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,17 +69,16 @@ impl DiskLineage {
     }
 
     /// Notes that each group has a voter with the state that was lost up to `lost_counter`. Returns whether that is new.
+    /// A node with a later stamp keeps its proof, because that voter can itself be an old copy.
     pub fn record_repair(&mut self, lost_counter: u64) -> bool {
         let is_new = lost_counter > self.accepted_counter;
-        if is_new {
-            self.accepted_counter = lost_counter.saturating_add(REPAIR_MARGIN);
-        }
+        self.accepted_counter = self.accepted_counter.max(lost_counter);
         is_new
     }
 
     /// Makes the stamps count as present that damage has cut from the end of the log.
     pub fn record_truncation(&mut self) {
-        self.record_repair(self.get_counter().saturating_add(1));
+        self.record_repair(self.get_counter().saturating_add(TRUNCATION_MARGIN));
     }
 
     /// Has no effect if the directory has already started with the id of `history`.
@@ -132,6 +131,8 @@ mod tests {
         assert!(copy.contains_stamp(&earlier_stamp));
         assert!(later_stamps.iter().all(|stamp| lineage.contains_stamp(stamp) && !copy.contains_stamp(stamp)));
         copy.record_repair(later_stamps[0].counter);
+        assert!(!copy.contains_stamp(&later_stamps[1]));
+        copy.record_repair(later_stamps[1].counter);
         assert!(later_stamps.iter().all(|stamp| copy.contains_stamp(stamp)));
         assert!(copy.advance_counter(3, true).counter > later_stamps[1].counter);
     }

@@ -51,7 +51,7 @@ pub(crate) enum LineageMessage {
     /// The sender's directory has had the queried stamp.
     Current,
     /// It has not. `groups` has the voters of each group of the sender's process.
-    RolledBack { lost_stamp: DiskStamp, groups: Vec<Vec<NodeId>>, removed_ids: Vec<NodeId>, history_id: Option<u64> },
+    RolledBack { lost_stamp: DiskStamp, groups: Vec<Vec<NodeId>>, removed_ids: Vec<NodeId>, history_ids: Vec<u64> },
     /// The sender works with the receiver, which has lost its stamps up to `lost_counter`.
     Repaired { lost_counter: u64 },
     /// The sender ignores the receiver, whose state is earlier than its own.
@@ -265,22 +265,27 @@ impl Node {
                 self.send_lineage_message(node_id, LineageMessage::Current);
             }
             LineageMessage::Query(lost_stamp) => {
-                let history_id = detector.lineage.history_ids.last().copied();
+                let history_ids = detector.lineage.history_ids.clone();
                 let groups = self.list_voters_of_process();
                 let removed_ids = self.agent.iterate_removed_nodes().collect();
-                let answer = LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_id };
+                let answer = LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids };
                 self.send_lineage_message(node_id, answer);
             }
             LineageMessage::Current => self.handle_current_peer(node_id, incarnation),
-            LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_id } => {
-                let is_known_history =
-                    |id| lost_stamp.history_ids.contains(&id) || detector.lineage.history_ids.contains(&id);
-                if history_id.is_some_and(|id| !is_known_history(id)) {
+            LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids } => {
+                let own_id = detector.lineage.history_ids.last().copied();
+                let has_new_history = history_ids.last().is_some_and(|id| {
+                    !lost_stamp.history_ids.contains(id) && !self.create_inquiry_context().is_history_established(*id)
+                });
+                // Of two nodes that have the same new history, or two different ones, either can have the wrong disk.
+                let is_successor = own_id.is_none_or(|id| history_ids.contains(&id) && history_ids.last() != Some(&id));
+                if has_new_history && is_successor {
                     return self.abandon_history();
                 }
                 let peer = RolledBackPeer {
                     incarnation,
                     lost_counter: lost_stamp.counter,
+                    has_new_history,
                     groups,
                     removed_ids,
                     answered_at: self.now,
@@ -409,7 +414,7 @@ impl Node {
         match verdict {
             InquiryVerdict::ClusterRolledBack => self.abandon_history(),
             InquiryVerdict::GroupRolledBack if previous_verdict != verdict => {
-                tracing::error!("all voters of a group were rolled back; ignoring their nodes; see `coppice status`");
+                tracing::error!("ignoring peers whose older disks belong to a rollback; see `coppice status`");
                 self.send_conflict_notices();
             }
             InquiryVerdict::Repairable => {

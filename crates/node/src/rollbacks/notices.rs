@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum ConflictNotice {
     /// The cluster was rolled back without the sender.
     SenderAbandoned,
-    /// The receiver was rolled back, and so were all voters of a group.
+    /// The receiver was rolled back, together with all voters of a group or under a new history.
     GroupRolledBack,
     /// The receiver was rolled back, and the sender needs an answer of one of these processes.
     AwaitingPeers(Vec<NodeId>),
@@ -71,7 +71,15 @@ impl Node {
             }
             _ => return Vec::new(),
         };
-        inquiry.rolled_back_peers.keys().map(|&node_id| (node_id, notice.clone())).collect()
+        let is_abandoned = |node_id: &NodeId| {
+            detector.conflict_notices.get(node_id).is_some_and(|(_, notice)| *notice == ConflictNotice::SenderAbandoned)
+        };
+        inquiry
+            .rolled_back_peers
+            .keys()
+            .filter(|node_id| !is_abandoned(node_id))
+            .map(|&node_id| (node_id, notice.clone()))
+            .collect()
     }
 
     pub(super) fn send_conflict_notices(&mut self) {

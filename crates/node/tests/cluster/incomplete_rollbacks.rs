@@ -352,6 +352,72 @@ fn test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones()
     assert_eq!(count_abandoned_values_after_replacement(None), 0, "stated limit 293");
 }
 
+fn set_history(cluster: &mut Cluster, id: u64) {
+    cluster.configs.iter_mut().for_each(|config| config.history = Some(DeclaredHistory { id, ..HISTORY }));
+}
+
+#[test]
+fn test_omitted_node_with_the_same_history_name_undoes_no_rollback() {
+    let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    set_history(&mut cluster, 1);
+    cluster.start_node(2);
+    restore_nodes(&mut cluster, &images, &[0, 1], 5 * SECOND);
+    for index in 0..3 {
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0, "index={index}");
+        assert_eq!(list_conflicts(&mut cluster, index), [("2".into(), HistoryConflictKind::Refused)], "index={index}");
+    }
+}
+
+#[test]
+fn test_node_that_a_second_rollback_omits_stops_no_other() {
+    for has_second_name in [false, true] {
+        let (mut cluster, tables, early_images) = create_cluster_with_images(5, 1);
+        write_value(&mut cluster, &tables, 0, 1);
+        let late_images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+        set_history(&mut cluster, 1);
+        restore_nodes(&mut cluster, &early_images, &[0, 1, 2, 3, 4], Duration::ZERO);
+        cluster.advance_time(10 * SECOND);
+
+        cluster.crash_node(4);
+        set_history(&mut cluster, 2);
+        cluster.configs[4].history.take_if(|_| !has_second_name);
+        restore_nodes(&mut cluster, &late_images, &[0, 1, 2, 3], SECOND);
+        cluster.start_node(4);
+        cluster.advance_time(5 * SECOND);
+        for index in 0..5 {
+            let expected_conflicts = [("4".into(), HistoryConflictKind::Refused)];
+            assert_eq!(list_conflicts(&mut cluster, index), expected_conflicts, "has_second_name={has_second_name}");
+        }
+        restore_nodes(&mut cluster, &late_images, &[4], 20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 1);
+    }
+}
+
+#[test]
+fn test_named_snapshots_of_different_times_mix_nothing_after_restarts() {
+    let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+    let create_image = |index: usize| {
+        write_value(&mut cluster, &tables, 0, index as u32);
+        cluster.disks[index].create_image()
+    };
+    let images: Vec<_> = (0..NODE_COUNT).map(create_image).collect();
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &Vec::from_iter(0..NODE_COUNT), SECOND);
+    for index in (0..NODE_COUNT).chain(0..NODE_COUNT) {
+        cluster.crash_node(index);
+        cluster.start_node(index);
+        cluster.advance_time(5 * SECOND);
+    }
+    for index in 0..NODE_COUNT {
+        let mut values = Vec::from_iter(0..NODE_COUNT as u32);
+        values.retain(|&value| count_tables_with_value(&mut cluster, &tables, index, value) > 0);
+        assert!(values.len() <= 1, "index={index}, values={values:?}");
+        assert_ne!(list_conflicts(&mut cluster, index), [], "index={index}");
+    }
+}
+
 #[test]
 fn test_history_name_that_stays_configured_stops_no_node() {
     let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
