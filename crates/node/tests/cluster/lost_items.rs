@@ -298,3 +298,15 @@ fn test_leaf_record_that_every_replica_has_lost_costs_no_item() {
     let result = read_lost_item(&mut cluster, &table);
     assert!(result.is_ok(), "known issue 24: result={result:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 24")]
+fn test_group_with_a_lost_item_serves_after_a_restart_without_one_voter() {
+    let (mut cluster, table) = lose_item(3);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    (0..2).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(10 * SECOND);
+    let keys = (0..ITEM_COUNT).filter(|&id| id != LOST_ID).map(|id| table.build_key(id));
+    let result = cluster.execute_request(0, ClientRequest::Read(keys.collect(), 1));
+    assert!(result.is_ok(), "known issue 24: result={result:?}");
+}
