@@ -18,7 +18,7 @@ A leader refuses writes only when its majority needs a full disk, so the third n
 ## Fix
 
 1. A follower refuses entries once a checkpoint of its buffers would leave less than a quarter of the reserve, unless a commit needs it. A leader prefers any voters that are in sync to such a member that lags.
-2. After 10 s of refusals, the node requests a snapshot for its largest refusing replica, and the leader stops retaining the log for it. The delay doubles with each request, so a volume that another program has filled costs few stores.
+2. After 10 s of refusals, the node requests a snapshot for its largest refusing replica, and the leader stops retaining the log for it. Another replica follows every 4 s. If other data takes most of the volume, the delay doubles instead, so a volume that another program has filled costs few stores.
 3. A paused copy starts again. A timeout of 30 s did that at first; [bug 720](7720-paused-copy-keeps-a-disk-full.md) replaced it.
 
 No encoding changes. The exhaustion and the request are the two largest values of `window_bytes`, which a leader of 0.2.0 reads as a window without a limit. Such a leader ignores the request.
@@ -29,14 +29,18 @@ No encoding changes. The exhaustion and the request are the two largest values o
 - The follower cannot delete a store on its own decision, since only the leader knows whether another voter has lost keys.
 - A leader's timeout for all refusing members would make a node delete all its active stores at once.
 - The first draft measured the pause of a copy by the silence of its source. The source answers the empty requests of a paused copy, so that timeout never expired. The crate test and a run with real processes both showed it.
+- The first commit always doubled the delay. A restore of 8,000 items with 20 indexes onto volumes of 160 MB then left one node full for over 40 s in 3 of 3 runs, where it had been free after 5 s before.
+  Its checkpoint did not fit, and the refusal kept the deletions of several groups out. With requests every 4 s, the node was free after at most 15 s in 10 of 10 runs.
 
 ## Cost
 
 A follower whose volume another program fills lags at once, instead of when its log is blocked. If that lasts 10 s while its groups are written, it can delete a store that it must copy again.
+A node that has filled its disk can take about 10 s longer to free it after a deletion.
 
 ## Tests and what remains
 
 `test_follower_frees_its_full_disk_after_a_deletion` (with and without a restart) and `test_copy_that_does_not_fit_is_replaced_after_a_deletion` fail without the fix.
+`test_each_refusing_replica_soon_gets_a_snapshot_if_own_data_fills_the_disk` fails with the doubled delay.
 The other tests of `exhausted_disks.rs` check that the refusal blocks no commit, and that a needed or briefly exhausted follower keeps its store.
 
 A follower that the quorum needs still accepts what it has missed, even if that takes its last space, because its group would otherwise stop. Its leader refuses client writes meanwhile.

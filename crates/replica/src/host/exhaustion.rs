@@ -1,19 +1,40 @@
 //! Selects the replicas that request a snapshot while the disk space stays exhausted.
 //!
 //! Such a node refuses entries, so a deletion cannot reach it through the log. The offer of a snapshot lets it delete a
-//! store instead. That costs a group one copy, so the delay doubles with each request.
+//! store instead. That costs a group one copy, so the replicas request one at a time.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use coppicedb_protocol::GroupId;
+use coppicedb_storage::StorageStatistics;
 
 use super::ReplicaHost;
 
 /// The first request follows this many election timeouts of refused entries.
 const FIRST_REQUEST_TIMEOUTS: u64 = 10;
+/// The deletion of a store takes effect within this many.
+const NEXT_REQUEST_TIMEOUTS: u64 = 4;
 
 /// Describes the time since the disk space became exhausted.
 #[derive(Default)]
 pub(super) struct SnapshotRequests {
-    request_count: u32,
+    request_counts: BTreeMap<GroupId, u32>,
     /// The ticks since the last request at which a replica could have made the next.
     tick_count: u64,
+}
+
+impl SnapshotRequests {
+    /// Returns the election timeouts before the next request. They double with each request if most of the volume has
+    /// other data, since another program can then take whatever a deletion frees.
+    fn compute_delay_timeouts(&self, statistics: &StorageStatistics) -> u64 {
+        let request_count: u32 = self.request_counts.values().sum();
+        if request_count > 0 && statistics.used_disk_bytes >= statistics.total_disk_bytes / 2 {
+            NEXT_REQUEST_TIMEOUTS
+        } else {
+            FIRST_REQUEST_TIMEOUTS << request_count.min(16)
+        }
+    }
 }
 
 impl ReplicaHost {
@@ -29,16 +50,20 @@ impl ReplicaHost {
             return;
         }
         requests.tick_count += 1;
-        let first_delay_ticks = FIRST_REQUEST_TIMEOUTS * u64::from(self.context.election_ticks);
-        if requests.tick_count < first_delay_ticks << requests.request_count {
+        let delay_timeouts = requests.compute_delay_timeouts(&storage.get_statistics());
+        if requests.tick_count < delay_timeouts * u64::from(self.context.election_ticks) {
             return;
         }
-        *requests = SnapshotRequests { request_count: requests.request_count + 1, tick_count: 0 };
+        requests.tick_count = 0;
         let replicas = self.replicas.by_group.values_mut().filter(|replica| replica.can_request_snapshot());
-        let largest = replicas.max_by_key(|replica| storage.estimate_disk_bytes(&replica.core.store_id.get_spaces()));
-        if let Some(replica) = largest {
+        let selected = replicas.max_by_key(|replica| {
+            let request_count = requests.request_counts.get(&replica.core.group_id).copied();
+            (Reverse(request_count), storage.estimate_disk_bytes(&replica.core.store_id.get_spaces()))
+        });
+        if let Some(replica) = selected {
             let group_id = replica.core.group_id;
             tracing::warn!(%group_id, "the disk has no space for the entries of the group; requesting a snapshot");
+            *requests.request_counts.entry(group_id).or_default() += 1;
             replica.request_snapshot();
         }
     }

@@ -138,3 +138,27 @@ fn test_follower_keeps_its_store_during_a_brief_lack_of_space() {
     let statistics = cluster.get_host(2).get_statistics();
     assert_eq!((statistics.installed_snapshot_count, statistics.repaired_bytes), (1, 0));
 }
+
+#[test]
+fn test_each_refusing_replica_soon_gets_a_snapshot_if_own_data_fills_the_disk() {
+    let mut cluster = create_cluster(128 << 20);
+    let group_ids = [1, 2, 3].map(GroupId);
+    group_ids.iter().for_each(|&group_id| cluster.create_group(group_id, vec![0, 1, 2]));
+    cluster.wait_for_convergence();
+    write_values(&mut cluster, 300);
+    cluster.run_for(5 * SECOND);
+    let mut commit_indexes = Vec::new();
+    for step in 0..250 {
+        let disk = &cluster.machines[2].disk;
+        disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+        group_ids.iter().for_each(|&group_id| _ = cluster.write_durably(group_id));
+        cluster.run_for(100 * MILLISECOND);
+        if step == 50 {
+            commit_indexes.extend(group_ids.map(|group_id| cluster.get_status(0, group_id).unwrap().commit_index));
+        }
+        assert!(step < 50 || cluster.get_host(2).get_storage().is_space_exhausted(), "step={step}");
+    }
+    for (group_id, commit_index) in group_ids.into_iter().zip(commit_indexes) {
+        assert!(cluster.get_status(2, group_id).unwrap().last_index > commit_index, "group_id={group_id}");
+    }
+}
