@@ -30,7 +30,7 @@ No encoding changes. The exhaustion and the request are the two largest values o
 - A leader's timeout for all refusing members would make a node delete all its active stores at once.
 - The first draft measured the pause of a copy by the silence of its source. The source answers the empty requests of a paused copy, so that timeout never expired. The crate test and a run with real processes both showed it.
 - The first commit always doubled the delay. A restore of 8,000 items with 20 indexes onto volumes of 160 MB then left one node full for over 40 s in 3 of 3 runs, where it had been free after 5 s before.
-  Its checkpoint did not fit, and the refusal kept the deletions of several groups out. With requests every 4 s, the node was free after at most 15 s in 10 of 10 runs.
+  Its checkpoint did not fit, and the refusal kept the deletions of several groups out. With requests every 4 s, the node was free after at most 15 s in all 9 runs that filled a disk.
 
 ## Cost
 
