@@ -746,3 +746,16 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [727](bugs/7727-removal-that-no-node-stores.md) `remove-node` succeeded although no node had stored the removal
 - [728](bugs/7728-operator-who-follows-status.md) The simulator's operator now follows what `status` advises
 - [740](bugs/7740-follower-never-frees-its-disk.md) A follower that has run to 0 B never frees its disk
+- [661](bugs/7661-small-transaction-exceeds-the-memory.md) A small transaction on a table with many indexes exceeds the memory
+- [662](bugs/7662-restore-with-indexes-exceeds-the-memory.md) A restore with indexes exceeds the memory
+- [667](bugs/7667-jobs-do-not-scale.md) A backfill and `check-index` do not get faster with more nodes
+- [668](bugs/7668-consistent-index-reads-on-many-machines.md) Consistent reads of a global index are slow on many machines
+- [669](bugs/7669-burst-of-tls-connections.md) A burst of new TLS connections failed most requests for 8 s
+- [671](bugs/7671-stalled-archive-refuses-table-writes.md) A stalled stream archive makes a node refuse large writes to other tables
+- [684](bugs/7684-gaps-in-the-history-of-the-console.md) The console's history omits outages, misdates requests and hides slow rows
+- [690](bugs/7690-procedures-that-fail-as-written.md) Procedures that failed as written
+- [691](bugs/7691-documents-contradict-each-other.md) The documents contradicted each other
+- [698](bugs/7698-limits-raised-after-failures.md) Limits that were raised after failures, and tests that could not fail
+- [707](bugs/7707-catch-up-saturates-a-slow-link.md) A catch-up saturates a slow link, and keeps its node down
+- [710](bugs/7710-snapshot-from-before-a-recovery.md) A new member could not apply the recovery of its group
+- [720](bugs/7720-paused-copy-keeps-a-disk-full.md) A follower with a smaller disk stayed full after its data was deleted

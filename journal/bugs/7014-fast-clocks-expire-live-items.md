@@ -43,3 +43,6 @@ That ends when two other machines confirm the time, when the clock is corrected,
 
 **Tests.** `test_jump_across_a_restart_deletes_no_live_item_until_it_is_confirmed`, which lost its live item before the fix, `test_machines_that_kept_running_confirm_the_time_of_a_long_stop`, `test_unconfirmed_jump_delays_expiry_only_without_two_other_machines`
 and the unit tests of `passed_time.rs`. `test_synchronized_clocks_are_not_believed_if_they_were_ahead_from_the_first_start` is expected to fail.
+
+**New directories.** The independent test of the guards replaced two disks, one at a time, while the guard held. Each new node took the agreed time without looking for a jump, so the two confirmed their clocks, and all 20 live items were deleted.
+A node now compares its clock with the first time on which the cluster agrees (`test_new_node_confirms_no_jump_that_the_cluster_holds_back`). Two new nodes that start together can still agree before that.

@@ -51,6 +51,13 @@ struct Jump {
 }
 
 impl PassedTime {
+    /// Returns the first time of a new directory, whose clock can share a jump that the other nodes hold back.
+    fn from_agreed_time(passed_seconds: u64, clock_seconds: u64) -> Self {
+        let mut time = Self { passed_seconds, jump: None };
+        time.detect_jump(clock_seconds);
+        time
+    }
+
     fn is_far_behind(&self, clock_seconds: u64) -> bool {
         clock_seconds.saturating_sub(self.passed_seconds) > MAX_JUMP_SECONDS
     }
@@ -134,7 +141,8 @@ impl JumpGuard {
             let should_store = has_caught_up || Instant::now() >= next_store_at;
             let agreed_seconds = if is_lagging || should_store { fetch_agreed_seconds(&shared).await } else { None };
             let previous_seconds = std::mem::replace(&mut running_seconds, started_at.elapsed().as_secs());
-            self.time = self.time.or(agreed_seconds.map(|passed_seconds| PassedTime { passed_seconds, jump: None }));
+            self.time =
+                self.time.or(agreed_seconds.map(|seconds| PassedTime::from_agreed_time(seconds, read_clock_seconds())));
             if let Some(time) = &mut self.time {
                 time.advance_time(running_seconds - previous_seconds, read_clock_seconds(), agreed_seconds);
                 MAX_CONFIRMED_SECONDS.store(time.get_max_confirmed_seconds(), Ordering::Relaxed);
@@ -200,6 +208,13 @@ mod tests {
         assert_eq!(time.get_max_confirmed_seconds(), START + DAY + 100);
         time.advance_time(HOUR, START + 91 * DAY + HOUR, None);
         assert_eq!(time.get_max_confirmed_seconds(), START + DAY + 100 + HOUR);
+    }
+
+    #[test]
+    fn test_new_node_confirms_no_jump_that_the_cluster_holds_back() {
+        let limits =
+            [5, HOUR].map(|lead| PassedTime::from_agreed_time(START, START + lead).get_max_confirmed_seconds());
+        assert_eq!(limits, [u64::MAX, START]);
     }
 
     #[test]
