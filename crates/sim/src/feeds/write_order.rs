@@ -126,7 +126,10 @@ impl<'a> OrderedWrites<'a> {
         let mut consumer = Consumer::open(self.simulation, host, &self.table).await;
         let mut records = Vec::new();
         while !consumer.has_ended() {
-            self.simulation.sleep_randomly(200.0..2e3).await;
+            // A page can have just one archived object, so a consumer that lags needs many polls after the last write.
+            self.simulation
+                .sleep_randomly(if self.simulation.is_fault_phase() { 200.0..2e3 } else { 20.0..200.0 })
+                .await;
             records.extend(consumer.poll_shards().await?);
             ensure!(!consumer.is_trimmed, "a stream was trimmed within its retention period");
         }
