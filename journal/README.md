@@ -759,3 +759,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [707](bugs/7707-catch-up-saturates-a-slow-link.md) A catch-up saturates a slow link, and keeps its node down
 - [710](bugs/7710-snapshot-from-before-a-recovery.md) A new member could not apply the recovery of its group
 - [720](bugs/7720-paused-copy-keeps-a-disk-full.md) A follower with a smaller disk stayed full after its data was deleted
+- [729](bugs/7729-tests-that-assumed-a-placement.md) Three simulator tests assumed a placement
+- [730](bugs/7730-slow-consumer-of-the-simulator.md) A consumer of the simulator was too slow for its phase

@@ -14,6 +14,10 @@ Reading only the ledger's blocks through the log's index was built, and removed:
 
 **Cost.** Such a restore reads the last ten minutes of the log once more. **What remains.** After `recover-group` has lost tokens, `--table` on the same cluster and history does not bring them back.
 
+**A regression that is kept.** The independent test of the guards stopped and started a backup, which begins a new history, and then restored one table to a time before the stop. That loaded expired tokens, and another table's transaction that reused one got 200 without applying.
+The cluster does not know whether it has had the tokens of an earlier history, since a rollback begins a new one too. Loading none beside other tables would bring the duplicated trade back, which needs only an ordinary retry, whereas this needs an equal transaction that reuses a token.
+`test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_cluster` is expected to fail.
+
 ## One clock shifted both bounds
 
 With the coordinator's clock 0.4 s ahead, each of 6 restores on three real nodes printed bounds 1 ms apart, and lacked 26 to 32 writes that were acknowledged before the first. An offset of -0.9 s happened to be outvoted in that run.

@@ -374,3 +374,23 @@ fn test_restore_of_one_table_loads_the_tokens_except_on_their_own_cluster() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 621")]
+fn test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_cluster() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.send_trade(1, 1).await?;
+        let traded_at = check.pass_second().await;
+        check.wait_until_archived().await?;
+        check.make_cluster_forget_trades().await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        let mut request = super::partial_restores::build_partial_restore(&[TABLE_NAME], &[], "");
+        if let Request::Restore { time, .. } = &mut request {
+            *time = Some(traded_at);
+        }
+        check.execute_request(request).await?;
+        check.wait_for_job().await?;
+        check.send_trade(1, 11).await?;
+        check.check_items(TABLE_NAME, &[1, 11]).await.map_err(|error| error.context("known issue 621"))
+    });
+}
