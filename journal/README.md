@@ -761,3 +761,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [720](bugs/7720-paused-copy-keeps-a-disk-full.md) A follower with a smaller disk stayed full after its data was deleted
 - [729](bugs/7729-tests-that-assumed-a-placement.md) Three simulator tests assumed a placement
 - [730](bugs/7730-slow-consumer-of-the-simulator.md) A consumer of the simulator was too slow for its phase
+- [711](bugs/7711-rollback-to-an-unfinished-repair-is-refused.md) A correct rollback is refused if its snapshots have an unfinished repair
+- [741](bugs/7741-follower-deletes-intact-stores.md) A follower deletes intact stores while another program fills its volume

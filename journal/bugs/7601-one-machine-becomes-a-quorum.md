@@ -28,3 +28,6 @@ Two voters on each of two machines cannot become one on each, since any three of
 - The report suggested that a replacement should ignore the placement's nodes that are down. That would drop a working replica in another process for no gain in durability, so it applies only within a process.
 - The first version stalled twice in the random test, in an exchange whose two ends were both surplus. The leader waited for a safe removal that it could take only after the exchange,
   and for a handoff although no voter was in the placement.
+
+**An untraced failure.** On an uncommitted build near e901f16a, seed 336 failed the new check: `domain=machine:4 has become a quorum of group_id=8`. The previous configuration was an exchange among four voters, of which one was down.
+The seed passes on e901f16a and on later commits, which changed only its schedule, so the cause may remain. No other of about 7,000 seeds failed that check, and no test shows it.

@@ -433,3 +433,26 @@ fn test_history_name_that_stays_configured_stops_no_node() {
         assert_all_nodes_serve(&mut cluster, &tables, 2);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 711")]
+fn test_named_rollback_to_the_time_of_an_unfinished_repair_stops_no_node() {
+    let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    cluster.crash_node(0);
+    cluster.advance_time(5 * SECOND);
+    (2..8).for_each(|value| write_value(&mut cluster, &tables, 1, value));
+    cluster.crash_node(1);
+    restore_nodes(&mut cluster, &old_images, &[2], Duration::ZERO);
+    cluster.start_node(0);
+    cluster.advance_time(6 * SECOND);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    cluster.start_node(1);
+    cluster.advance_time(20 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 7);
+
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &[0, 1, 2], Duration::ZERO);
+    cluster.advance_time(20 * SECOND);
+    assert_eq!(count_tables_with_value(&mut cluster, &tables, 0, 7), tables.len(), "known issue 711");
+}

@@ -162,3 +162,16 @@ fn test_each_refusing_replica_soon_gets_a_snapshot_if_own_data_fills_the_disk() 
         assert!(cluster.get_status(2, group_id).unwrap().last_index > commit_index, "group_id={group_id}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 741")]
+fn test_follower_keeps_its_store_while_another_program_takes_all_free_space() {
+    let mut cluster = create_exhausted_cluster(&[2]);
+    for _ in 0..450 {
+        let disk = &cluster.machines[2].disk;
+        disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+        cluster.write_durably(GROUP);
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.get_host(2).is_intact(), "known issue 741");
+    }
+}
