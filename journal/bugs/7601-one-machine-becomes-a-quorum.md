@@ -29,5 +29,6 @@ Two voters on each of two machines cannot become one on each, since any three of
 - The first version stalled twice in the random test, in an exchange whose two ends were both surplus. The leader waited for a safe removal that it could take only after the exchange,
   and for a handoff although no voter was in the placement.
 
-**An untraced failure.** On an uncommitted build near e901f16a, seed 336 failed the new check: `domain=machine:4 has become a quorum of group_id=8`. The previous configuration was an exchange among four voters, of which one was down.
-The seed passes on e901f16a and on later commits, which changed only its schedule, so the cause may remain. No other of about 7,000 seeds failed that check, and no test shows it.
+**Two ids of one process.** Seed 336 failed the new check on one build and passed on the next, and was first left untraced. Seed 857 then failed in the same way. A node had returned with an erased disk and a new id.
+Its machine had the majority of the placement, so only the rule for a process applied, and that compared process ids. The leader exchanged a live voter for the new id, and kept the old one, so two of three voters had one address.
+The old id no longer ran, so that process could acknowledge nothing alone. The rule now compares addresses too, which takes no judgment of whether an id can return (`test_two_ids_of_one_process_do_not_become_a_quorum`).

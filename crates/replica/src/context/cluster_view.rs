@@ -16,6 +16,10 @@ const DOMAIN_PREDICATES: [fn(&NodeRecord, &NodeRecord) -> bool; 3] = [
     |left, right| left.zone == right.zone,
 ];
 
+/// A process keeps its address when it gets a new id, as after the loss of its first shard.
+const SHARES_PROCESS_ADDRESS: fn(&NodeRecord, &NodeRecord) -> bool =
+    |left, right| left.get_process_address() == right.get_process_address();
+
 /// Orders the voters of a group by how much each should lead. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LeaderRank {
@@ -83,14 +87,17 @@ impl ClusterView {
     /// Returns whether a process, machine or zone is a quorum of `next` and not of `current`. One that has a majority of
     /// `placement` does not count.
     pub fn has_new_quorum_domain(&self, current: &Configuration, next: &Configuration, placement: &[NodeId]) -> bool {
-        let is_new_quorum = |voter_id: ReplicaId, level: usize| {
+        let find_node = |id: ReplicaId| self.map.nodes.get(&id.get_node_id());
+        let is_new_quorum = |voter_id: ReplicaId, is_shared: fn(&NodeRecord, &NodeRecord) -> bool| {
             let is_in_domain = |id: ReplicaId| {
-                id.get_node_id() == voter_id.get_node_id() || self.compare_domains([id, voter_id])[level]
+                id.get_node_id() == voter_id.get_node_id()
+                    || find_node(id).zip(find_node(voter_id)).is_some_and(|(left, right)| is_shared(left, right))
             };
             let placed_count = placement.iter().filter(|&&id| is_in_domain(ReplicaId::from_node(id))).count();
             next.has_quorum(is_in_domain) && !current.has_quorum(is_in_domain) && 2 * placed_count <= placement.len()
         };
-        next.voters.iter().any(|&id| (0..DOMAIN_PREDICATES.len()).any(|level| is_new_quorum(id, level)))
+        let mut predicates = DOMAIN_PREDICATES.into_iter().chain([SHARES_PROCESS_ADDRESS]);
+        predicates.any(|is_shared| next.voters.iter().any(|&id| is_new_quorum(id, is_shared)))
     }
 
     /// In a large cluster, the connections of all nodes make any leader of the controller look slow, except for its disk.

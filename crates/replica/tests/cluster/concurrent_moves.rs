@@ -193,6 +193,30 @@ fn test_second_voter_of_a_process_leaves_while_a_node_of_the_placement_is_down()
     cluster.wait_until(|cluster| has_voters(cluster, &[3, 1]));
 }
 
+/// A process gets a new id when its first shard is replaced. On one machine, only its address shows that.
+#[test]
+fn test_two_ids_of_one_process_do_not_become_a_quorum() {
+    for replaced_index in [1, 2] {
+        let mut cluster = create_cluster();
+        let mut map = ClusterMap::default();
+        for (index, node) in cluster.machines.iter().enumerate() {
+            let peer_address = if index == 3 { replaced_index } else { index }.to_string().into();
+            let (machine, zone) = Default::default();
+            map.nodes
+                .insert(node.node_id, NodeRecord { peer_address, machine, zone, ..NodeRecord::from_id(node.node_id) });
+        }
+        (0..NODE_COUNT).for_each(|index| cluster.get_host(index).set_locations(map.clone().into()));
+        [replaced_index, 4].into_iter().for_each(|index| cluster.kill_process(index));
+        cluster.set_placement(GROUP, vec![0, 4, 3]);
+        for _ in 0..200 {
+            cluster.run_for(SECOND / 20);
+            assert!(!has_voters(&cluster, &[0, replaced_index, 3]), "replaced_index={replaced_index}");
+        }
+        cluster.start_machine(4);
+        cluster.wait_until(|cluster| has_voters(cluster, &[0, 4, 3]));
+    }
+}
+
 #[test]
 fn test_only_a_placement_makes_a_machine_a_quorum_while_placements_of_any_size_change_at_random() {
     let mut cluster = create_cluster();
