@@ -37,8 +37,22 @@ A node names no leader to an unknown data node of another history. The tests are
 **A third case.** The same test removed A after its replacement, as the manual says, and later sent the commands to the repaired A, which could not know of its removal. That kept 20 of 520 items too, and this entry had listed it as a limit.
 While a group has no leader, the same nodes now ping the addresses of removed nodes (`test_recovery_through_a_removed_node_starts_from_its_replacement`). A healthy cluster still leaves those addresses alone, since other machines can have them.
 
+**A fourth case.** If the network separated A from all new nodes, the command started a second history from A. This entry had listed that as a limit, since A's input is the same as if D had never joined.
+The operator's input need not be. If the controller is among the lost groups, the command now needs `--remaining-nodes`, and every address in it must answer as a member. The refusal lists no address, so that nobody copies an old map.
+The same kind needed no unknown node: A's map had D as a drained node without replicas, so the survey did not wait for it. Without a controller, every data node of the map must now answer or be removed.
+
+| Option | Why it was not chosen |
+| --- | --- |
+| Require the list only from a node that has restarted since it last reached the controller. | A node that a partition has cut off keeps running while it is replaced. |
+| Require an answer from each `--join` address. | A was configured before D existed. |
+| Require the list for every recovery. | A controller with a leader has registered every node, and a cluster can have a thousand. |
+
+The cost is one more flag, and a recovery of the controller now needs the removal of every data node that stays down. The flag is a field of the admin API only, so no format has changed.
+The tests are `test_recovery_through_a_node_that_is_cut_off_from_its_replacement_is_refused` and `test_recovery_of_the_controller_waits_for_a_silent_node_that_had_no_replica_in_the_map`.
+The other tests name only the node that gets the command, so they still check that the survey finds the rest. The finders' scripts that lose the controller need the flag now.
+
 **Limits.**
 
 - A rollback of all disks can lose the controller's majority before that has elected a leader. If the operator then removes all other restored nodes and leaves a later node running, the last one takes that node's map. Its input is the same as A's.
 - If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
-- If the network separates A from all new nodes, A cannot know of them, and the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.
+- If the network separates A from D, and the operator leaves D out of `--remaining-nodes`, the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.

@@ -51,7 +51,7 @@ fn parse_socket_address(text: &str) -> Result<SocketAddr, String> {
     addresses.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| "the host has no address".into())
 }
 
-fn parse_peer_address(text: &str) -> Result<PeerAddress, String> {
+pub fn parse_peer_address(text: &str) -> Result<PeerAddress, String> {
     match text.trim().rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
             Ok(text.trim().into())

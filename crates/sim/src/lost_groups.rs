@@ -5,7 +5,7 @@
 //! range that the report lists. One that every replica had is missing only in a range that it lists as emptied.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +23,7 @@ use crate::profile::{MAX_MACHINE_COUNT, Profile, choose_duration};
 use crate::scenario::PHASE_TIMEOUT;
 use crate::simulation::{SeedReport, Simulation, run_simulation};
 use crate::workloads::ItemAddress;
-use crate::world::{MachineIndex, Termination};
+use crate::world::{MachineIndex, Termination, build_address};
 
 const LOST_MACHINE_COUNT: usize = 2;
 const TABLE_NAME: &str = "writes";
@@ -46,6 +46,9 @@ struct WriteLog {
     last_sort_key: Cell<u64>,
 }
 
+/// The node that each destroyed machine had.
+type LostNodes = BTreeMap<MachineIndex, NodeId>;
+
 fn is_listed<'a>(mut ranges: impl Iterator<Item = &'a UncertainRange>, address: &ItemAddress) -> bool {
     let fraction = KeyPosition::from_key(&address.build_key()).hash as f64 / u64::MAX as f64;
     ranges.any(|range| range.table == TABLE_NAME && (range.start_fraction..=range.end_fraction).contains(&fraction))
@@ -57,14 +60,14 @@ impl Simulation {
     }
 
     /// `destroy_machines` returns the nodes that the operator removes.
-    async fn run_recovery(&self, destroy_machines: impl AsyncFnOnce(&WriteLog) -> Vec<NodeId>) -> Result<()> {
+    async fn run_recovery(&self, destroy_machines: impl AsyncFnOnce(&WriteLog) -> LostNodes) -> Result<()> {
         let workloads = self.run_phase("bootstrap", PHASE_TIMEOUT, self.bootstrap_cluster()).await?;
         let table_id = self.run_phase("table", PHASE_TIMEOUT, self.create_table(TABLE_NAME)).await?;
         let log = WriteLog::default();
         self.get_world().fault_phase_end = Duration::MAX;
         let loss = async {
-            let lost_node_ids = destroy_machines(&log).await;
-            let groups = self.recover_groups(lost_node_ids).await?;
+            let lost_nodes = destroy_machines(&log).await;
+            let groups = self.recover_groups(lost_nodes).await?;
             self.wait_until_replicated(None).await;
             self.get_world().fault_phase_end = Duration::ZERO;
             Ok(groups)
@@ -128,7 +131,7 @@ impl Simulation {
     }
 
     /// Returns the nodes of the destroyed machines, each of which has a successor with an empty disk.
-    async fn destroy_machines(&self, log: &WriteLog) -> Vec<NodeId> {
+    async fn destroy_machines(&self, log: &WriteLog) -> LostNodes {
         let mut rng = self.fork_rng();
         self.sleep_randomly(500.0..3e3).await;
         let replicated_count = log.addresses.borrow().len();
@@ -155,7 +158,8 @@ impl Simulation {
             world.start_process(laggard);
             world.add_count("survivor has an old disk", 1);
         }
-        let node_ids = lost_machines.iter().filter_map(|&machine| world.machines[machine].node_id).collect();
+        let node_ids =
+            lost_machines.iter().filter_map(|&machine| Some((machine, world.machines[machine].node_id?))).collect();
         for machine in lost_machines {
             world.stop_process(machine, Termination::PowerLoss);
             world.erase_disk(machine);
@@ -188,15 +192,23 @@ impl Simulation {
     }
 
     /// Repeats the operator's commands until every group has a leader, and returns the reports of all that were recovered.
-    async fn recover_groups(&self, lost_node_ids: Vec<NodeId>) -> Result<Vec<RecoveredGroup>> {
+    async fn recover_groups(&self, lost_nodes: LostNodes) -> Result<Vec<RecoveredGroup>> {
+        let machines = self.get_world().list_data_machines().into_iter();
+        let remaining_addresses =
+            BTreeSet::from_iter(machines.filter(|machine| !lost_nodes.contains_key(machine)).map(build_address));
         let mut rng = self.fork_rng();
         let mut interruption_count = rng.u8(..3);
         loop {
             self.sleep_for(POLL_INTERVAL).await;
-            for &node_id in &lost_node_ids {
+            for &node_id in lost_nodes.values() {
                 self.remove_node(node_id).await;
             }
-            let request = AdminRequest::RecoverGroups { group_ids: BTreeSet::new(), accepts_data_loss: true };
+            let remaining_addresses = remaining_addresses.clone();
+            let request = AdminRequest::RecoverGroups {
+                group_ids: BTreeSet::new(),
+                accepts_data_loss: true,
+                remaining_addresses,
+            };
             let interruption = async {
                 if interruption_count > 0 {
                     interruption_count -= 1;
@@ -217,7 +229,11 @@ impl Simulation {
         for &group_id in
             self.get_map().context("a node is down")?.groups.keys().filter(|&&id| id != GroupId::CONTROLLER)
         {
-            let request = AdminRequest::RecoverGroups { group_ids: [group_id].into(), accepts_data_loss: false };
+            let request = AdminRequest::RecoverGroups {
+                group_ids: [group_id].into(),
+                accepts_data_loss: false,
+                remaining_addresses: BTreeSet::new(),
+            };
             if let Some(AdminResponse::GroupRecovery(recovery)) = self.send_admin_request(request).await {
                 groups.extend(recovery.groups);
             }
@@ -262,7 +278,7 @@ mod tests {
     const SEED_COUNT: u64 = 8;
 
     /// Stops one of three machines until a fourth has all its replicas, and starts it when the other two are destroyed.
-    async fn destroy_peers_of_replacement(simulation: &Simulation, log: &WriteLog) -> Vec<NodeId> {
+    async fn destroy_peers_of_replacement(simulation: &Simulation, log: &WriteLog) -> LostNodes {
         let mut rng = simulation.fork_rng();
         let mut machines = simulation.get_world().list_data_machines();
         rng.shuffle(&mut machines);
@@ -276,7 +292,8 @@ mod tests {
         log.replicated_count.set(replicated_count);
 
         let mut world = simulation.get_world();
-        let node_ids = machines.iter().filter_map(|&machine| world.machines[machine].node_id).collect();
+        let node_ids =
+            machines.iter().filter_map(|&machine| Some((machine, world.machines[machine].node_id?))).collect();
         for machine in machines {
             world.stop_process(machine, Termination::PowerLoss);
             world.erase_disk(machine);

@@ -3,10 +3,12 @@
 //! Invariants: a group counts as lost only if every node that may host it is removed or has answered, and no answering
 //! replica can form a quorum without removed nodes. So only removed nodes can continue its old history. No group is
 //! recovered while an answering node has a newer replica of it, or has a newer map or an unknown peer that can lead to one.
+//! Only the controller knows that a map is complete. If it is lost, every data node of the map must answer or be removed,
+//! and every node that the operator names as remaining must answer.
 
 use super::find_leaders;
 use crate::messages::NodeDescription;
-use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, LogIndex, NodeId, Term};
+use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, LogIndex, NodeId, PeerAddress, Term};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Descriptions = BTreeMap<NodeId, NodeDescription>;
@@ -37,6 +39,7 @@ pub(crate) fn find_survivors(
     map: &ClusterMap,
     survey: &Survey,
     group_ids: &BTreeSet<GroupId>,
+    remaining_addresses: &BTreeSet<PeerAddress>,
 ) -> Result<BTreeMap<GroupId, Survivor>, String> {
     let descriptions = &survey.descriptions;
     let leaders = find_leaders(descriptions);
@@ -52,6 +55,10 @@ pub(crate) fn find_survivors(
     let survivors = lost_groups.map(find_entry).collect::<Result<BTreeMap<_, _>, _>>()?;
     if !survivors.is_empty() {
         check_maps(map, descriptions, &survivors)?;
+        check_remaining_nodes(map, descriptions, remaining_addresses)?;
+    }
+    if survivors.contains_key(&GroupId::CONTROLLER) {
+        check_silent_nodes(map, descriptions)?;
     }
     Ok(survivors)
 }
@@ -97,6 +104,37 @@ fn check_maps(
             "{} is in contact with a node that joined without its knowledge, and that can have newer replicas; repeat \
              the commands through that later node, or stop it if its data is to be discarded",
             format_node(map, node.node_id)
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Checks that the survey has an answer from each of `remaining_addresses`.
+fn check_remaining_nodes(
+    map: &ClusterMap,
+    descriptions: &Descriptions,
+    remaining_addresses: &BTreeSet<PeerAddress>,
+) -> Result<(), String> {
+    let nodes = descriptions.keys().filter_map(|node_id| map.nodes.get(node_id));
+    let answering_addresses = BTreeSet::from_iter(nodes.map(|node| node.get_process_address()));
+    match remaining_addresses.iter().find(|address| !answering_addresses.contains(&address[..])) {
+        Some(address) => Err(format!(
+            "--remaining-nodes has {address}, but no member that this node knows has answered from that --advertise \
+             address, and a node there can have newer replicas; start it and repair the network, or repeat the commands \
+             through it. Omit it only if it is removed, or its data is lost"
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Checks that every data node has answered or is removed. The controller can have moved replicas after writing `map`.
+fn check_silent_nodes(map: &ClusterMap, descriptions: &Descriptions) -> Result<(), String> {
+    let mut nodes = map.nodes.values().filter(|node| !node.is_gateway_only && !map.is_node_removed(node.id));
+    match nodes.find(|node| !descriptions.contains_key(&node.id)) {
+        Some(node) => Err(format!(
+            "the controller is lost, and {} does not answer and can have newer replicas; start that node, or run \
+             `coppice admin remove-node` if its data is permanently lost",
+            format_node(map, node.id)
         )),
         None => Ok(()),
     }

@@ -2,7 +2,7 @@
 
 use crate::{BlockedMove, GroupRecovery};
 use coppicedb_protocol::{
-    Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind, StreamOptions,
+    Degradation, GroupId, LogIndex, NodeId, NodeState, PartitionId, PartitionKind, PeerAddress, StreamOptions,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -67,6 +67,9 @@ pub enum AdminRequest {
         /// Otherwise the request is refused with a description of what it would do.
         #[serde(default)]
         accepts_data_loss: bool,
+        /// The advertised address of every data node that still has its data. A recovery of the controller needs it.
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        remaining_addresses: BTreeSet<PeerAddress>,
     },
     /// Changes how long repairs wait for a node that is down. Answered by `Message`, which states all timeouts.
     SetRepairTimeouts(RepairTimeouts),

@@ -15,8 +15,8 @@ use crate::{
 };
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
-    LossReport, MonotonicTime, NodeId, RecoveryProgress, StreamChange, TableChange, TableSettings, Term, decode,
-    parse_shard_address,
+    LossReport, MonotonicTime, NodeId, PeerAddress, RecoveryProgress, StreamChange, TableChange, TableSettings, Term,
+    decode, parse_shard_address,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +27,10 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(8);
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(4);
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
+/// It names no address, because the operator must not copy the list from a map that can be old.
+const MISSING_ADDRESSES_PROBLEM: &str = "the controller is lost, so nodes with newer replicas can have joined without \
+    this node's knowledge; add --remaining-nodes with the --advertise address of every data node that still has its data, \
+    from your own records. All other nodes count as lost";
 
 enum Phase {
     /// The answers are those of the last round, or `None` after a wait.
@@ -49,6 +53,7 @@ enum Phase {
 pub(super) struct RecoveryRun {
     group_ids: BTreeSet<GroupId>,
     accepts_data_loss: bool,
+    remaining_addresses: BTreeSet<PeerAddress>,
     deadline: MonotonicTime,
     phase: Phase,
     /// The nodes to which the survey has sent this node's pending removals.
@@ -64,9 +69,21 @@ fn describe_repetition(group_ids: &BTreeSet<GroupId>) -> String {
 }
 
 impl RecoveryRun {
-    pub fn new(now: MonotonicTime, group_ids: BTreeSet<GroupId>, accepts_data_loss: bool) -> Box<Self> {
+    pub fn new(
+        now: MonotonicTime,
+        group_ids: BTreeSet<GroupId>,
+        accepts_data_loss: bool,
+        remaining_addresses: BTreeSet<PeerAddress>,
+    ) -> Box<Self> {
         let (deadline, phase) = (now + SURVEY_TIMEOUT, Phase::Survey(None));
-        Box::new(Self { group_ids, accepts_data_loss, deadline, phase, notified_ids: BTreeSet::new() })
+        Box::new(Self {
+            group_ids,
+            accepts_data_loss,
+            remaining_addresses,
+            deadline,
+            phase,
+            notified_ids: BTreeSet::new(),
+        })
     }
 
     pub fn add_reply(&mut self, target: &Target, reply: Reply) {
@@ -120,6 +137,7 @@ impl RecoveryRun {
     /// Returns why the operator's request does not cover the recovery from `survivors`.
     fn find_refusal(&self, survivors: &BTreeMap<GroupId, Survivor>) -> Option<String> {
         let lost_ids = join_ids(survivors.keys());
+        let lacks_addresses = survivors.contains_key(&GroupId::CONTROLLER) && self.remaining_addresses.is_empty();
         if survivors.is_empty() {
             self.group_ids.is_empty().then(|| "every group has a leader, so there is nothing to recover".into())
         } else if !self.group_ids.is_empty() && survivors.keys().any(|id| !self.group_ids.contains(id)) {
@@ -130,11 +148,12 @@ impl RecoveryRun {
             };
             Some(format!(
                 "nothing has changed; with --accept-data-loss, this command restarts {}. Acknowledged writes that those \
-                 replicas lack are then lost permanently, and their transactions can be half applied",
-                Vec::from_iter(survivors.iter().map(describe_survivor)).join(", ")
+                 replicas lack are then lost permanently, and their transactions can be half applied{}",
+                Vec::from_iter(survivors.iter().map(describe_survivor)).join(", "),
+                if lacks_addresses { format!("; {MISSING_ADDRESSES_PROBLEM}") } else { String::new() }
             ))
         } else {
-            None
+            lacks_addresses.then(|| format!("nothing has changed; {MISSING_ADDRESSES_PROBLEM}"))
         }
     }
 }
@@ -238,7 +257,7 @@ impl Agent {
         if let Some(id) = run.group_ids.iter().find(|id| !map.groups.contains_key(id)) {
             return Err(AdminError::NotFound(format!("group_id={id} is not in the cluster")));
         }
-        let survivors = match find_survivors(map, survey, &run.group_ids) {
+        let survivors = match find_survivors(map, survey, &run.group_ids, &run.remaining_addresses) {
             Ok(survivors) => survivors,
             Err(_) if now < run.deadline => {
                 self.forward_removals_to_replicas(&mut run, &survey.descriptions);

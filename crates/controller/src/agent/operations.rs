@@ -366,8 +366,8 @@ impl Agent {
             }
             AdminRequest::FinalizeUpgrade => self.start_finalization(now),
             AdminRequest::TrustDisk { node_id } => self.start_disk_trust(now, node_id),
-            AdminRequest::RecoverGroups { group_ids, accepts_data_loss } => {
-                self.advance_recovery(now, RecoveryRun::new(now, group_ids, accepts_data_loss))
+            AdminRequest::RecoverGroups { group_ids, accepts_data_loss, remaining_addresses } => {
+                self.advance_recovery(now, RecoveryRun::new(now, group_ids, accepts_data_loss, remaining_addresses))
             }
             AdminRequest::Time => Ok(Step::Call(Operation::ReadClocks(ClockReadings::new()), self.choose_clocks())),
             AdminRequest::CheckReplicas => {

@@ -1,12 +1,12 @@
 //! The commands that send one admin request and print its response.
 
 use crate::admin_client::{AdminClient, ClientOptions};
-use crate::options::parse_split_size;
+use crate::options::{parse_peer_address, parse_split_size};
 use crate::report;
 use anyhow::{Result, bail, ensure};
 use clap::value_parser;
 use coppicedb_controller::{AdminRequest, ClusterStatus, Confirmation, RepairTimeouts};
-use coppicedb_protocol::{GroupId, NodeId, PartitionId};
+use coppicedb_protocol::{GroupId, NodeId, PartitionId, PeerAddress};
 use serde::{Serialize, de::DeserializeOwned};
 use std::io::{Write, stdout};
 
@@ -74,7 +74,9 @@ pub enum AdminCommand {
     ///
     /// Run remove-node for the lost nodes first, and make sure that they never start again with their data. Without
     /// --accept-data-loss, it only says what it would do. For a group that serves again, it repeats the list.
-    #[command(after_help = "Example:\n  coppice admin recover-group --accept-data-loss")]
+    #[command(
+        after_help = "Example:\n  coppice admin recover-group --accept-data-loss --remaining-nodes db1:13050,db4:13050"
+    )]
     RecoverGroup {
         /// Ids of the groups, from `coppice status` [default: all that are lost]
         #[arg(value_name = "GROUP_ID")]
@@ -82,6 +84,11 @@ pub enum AdminCommand {
         /// Give up the acknowledged writes that the surviving replicas lack
         #[arg(long, env = "COPPICE_ACCEPT_DATA_LOSS")]
         accept_data_loss: bool,
+        /// The --advertise address of every data node that still has its data; all must answer. Required if the
+        /// controller is lost, because the node that gets the command may not know them all
+        #[arg(long, env = "COPPICE_REMAINING_NODES", value_name = "HOST:PORT,...", value_delimiter = ',')]
+        #[arg(value_parser = parse_peer_address)]
+        remaining_nodes: Vec<PeerAddress>,
     },
     /// Set how long a down node keeps its replicas before they are rebuilt elsewhere; prints all three timeouts
     #[command(after_help = "Example:\n  coppice admin set-repair-timeouts --clean-stop-timeout 1200")]
@@ -183,9 +190,11 @@ pub fn run_admin_command(command: AdminCommand, options: &ClientOptions) -> Resu
         AdminCommand::RemoveNode { node_id } => AdminRequest::RemoveNode { node_id: NodeId(node_id) },
         AdminCommand::FinalizeUpgrade => AdminRequest::FinalizeUpgrade,
         AdminCommand::TrustDisk { node_id } => AdminRequest::TrustDisk { node_id: NodeId(node_id) },
-        AdminCommand::RecoverGroup { group_ids, accept_data_loss } => {
+        AdminCommand::RecoverGroup { group_ids, accept_data_loss, remaining_nodes } => {
             let group_ids = group_ids.into_iter().map(GroupId).collect();
-            let request = AdminRequest::RecoverGroups { group_ids, accepts_data_loss: accept_data_loss };
+            let remaining_addresses = remaining_nodes.into_iter().collect();
+            let request =
+                AdminRequest::RecoverGroups { group_ids, accepts_data_loss: accept_data_loss, remaining_addresses };
             return print_response(options, &request, report::format_group_recovery).map(drop);
         }
         AdminCommand::SetRepairTimeouts { failure_timeout, clean_stop_timeout, zone_outage_timeout } => {

@@ -2,7 +2,7 @@
 
 use crate::bank::Bank;
 use crate::client::{build_table_definition, send_get};
-use crate::harness::{Cluster, wait_until};
+use crate::harness::{Cluster, PEER_PORT_OFFSET, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -93,7 +93,10 @@ fn test_lost_groups_are_recovered_from_a_lagging_node_and_the_backup_follows() {
         wait_until("the node is removed", || cluster.query_json(0, &command)["message"].is_string());
     }
     cluster.sandbox.expect_failure(&format!("admin recover-group {endpoint}"), "nothing has changed");
-    let report = cluster.sandbox.expect_success(&format!("admin recover-group --accept-data-loss {endpoint}"));
+    let command = format!("admin recover-group --accept-data-loss {endpoint}");
+    cluster.sandbox.expect_failure(&command, "add --remaining-nodes");
+    let peer_port = cluster.sandbox.first_port + PEER_PORT_OFFSET;
+    let report = cluster.sandbox.expect_success(&format!("{command} --remaining-nodes 127.0.0.1:{peer_port}"));
     assert!(report.contains("table items, from 0.000000 to 1.000000") && report.contains("controller"), "{report}");
     assert!(report.contains("The indexes of table items are being rebuilt"), "{report}");
     assert!(report.contains("Table items has a new stream"), "{report}");

@@ -12,8 +12,14 @@ use std::{cell::RefCell, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+/// Names only `gateway` as remaining, so that the survey must find all other nodes by itself.
 pub fn recover_groups(cluster: &mut Cluster, gateway: usize, accepts_data_loss: bool) -> AdminResult {
-    cluster.execute_admin_request(gateway, AdminRequest::RecoverGroups { group_ids: [].into(), accepts_data_loss })
+    cluster.execute_admin_request(gateway, build_recovery_request(accepts_data_loss, &[gateway]))
+}
+
+fn build_recovery_request(accepts_data_loss: bool, remaining_indexes: &[usize]) -> AdminRequest {
+    let remaining_addresses = remaining_indexes.iter().copied().map(create_address).collect();
+    AdminRequest::RecoverGroups { group_ids: [].into(), accepts_data_loss, remaining_addresses }
 }
 
 #[track_caller]
@@ -229,6 +235,53 @@ fn test_recovery_is_refused_while_an_unknown_node_makes_contact() {
     assert_refused(recover_groups(&mut cluster, 0, true), "the node at 3");
 }
 
+#[test]
+fn test_recovery_through_a_node_that_is_cut_off_from_its_replacement_is_refused() {
+    for is_rebooted in [false, true] {
+        let (mut cluster, table, node_ids) = lose_peers_of_replacement();
+        cluster.blocked_links.extend([(0, 3), (3, 0)]);
+        if is_rebooted {
+            reboot_node(&mut cluster, 0)
+        } else {
+            cluster.start_node(0)
+        }
+        node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+        assert_refused(cluster.execute_admin_request(0, build_recovery_request(true, &[])), "add --remaining-nodes");
+        let request = build_recovery_request(true, &[0, 3]);
+        assert_refused(cluster.execute_admin_request(0, request.clone()), "--remaining-nodes has 3");
+
+        cluster.heal_network();
+        cluster.execute_admin_request(0, request).unwrap();
+        table.assert_values(&mut cluster, 0, 0..8, 2);
+    }
+}
+
+/// Node 3 is drained in the map of node 0, and takes the replicas of that node while it is down.
+#[test]
+fn test_recovery_of_the_controller_waits_for_a_silent_node_that_had_no_replica_in_the_map() {
+    let mut cluster = Cluster::bootstrap_cluster(4, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let node_id = cluster.get_node(3).get_node_id();
+    cluster.execute_admin_request(0, AdminRequest::DrainNode { node_id }).unwrap();
+    cluster.poll_until(|cluster| cluster.get_node(3).get_replica_host().list_groups().is_empty());
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(3 * SECOND);
+    cluster.crash_node(0);
+    cluster.poll_until(|cluster| cluster.execute_admin_request(3, AdminRequest::CancelDrain { node_id }).is_ok());
+    cluster.advance_time(60 * SECOND);
+    table.put_items(&mut cluster, 3, 0..8, 2);
+    cluster.advance_time(3 * SECOND);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    cluster.crash_node(3);
+    cluster.start_node(0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    assert_refused(recover_groups(&mut cluster, 0, true), "at 3 does not answer");
+
+    cluster.start_node(3);
+    recover_groups(&mut cluster, 0, true).unwrap();
+    table.assert_values(&mut cluster, 0, 0..8, 2);
+}
+
 /// Like [`lose_peers_of_replacement`], but nodes 3 and 4 are a majority of the controller, and neither is one of the two
 /// predecessors of node 0 in the order of the ids.
 fn lose_peers_beside_live_controller() -> (Cluster, Table, [NodeId; 2]) {
@@ -266,7 +319,7 @@ fn test_replaced_node_learns_of_a_controller_that_has_its_quorum_before_a_recove
     let (mut cluster, table, node_ids) = lose_peers_beside_live_controller();
     reboot_node(&mut cluster, 0);
     node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
-    let result = recover_groups(&mut cluster, 0, true);
+    let result = cluster.execute_admin_request(0, build_recovery_request(true, &[]));
     assert!(matches!(&result, Ok(AdminResponse::GroupRecovery(recovery)) if !recovery.has_controller), "{result:?}");
     cluster.wait_for_replication();
     table.assert_values(&mut cluster, 0, 0..8, 2);

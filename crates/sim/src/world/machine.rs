@@ -26,7 +26,7 @@ const ADDRESS_PREFIX: &str = "machine:";
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 const RESTART_DELAY: Duration = Duration::from_millis(300);
 
-fn build_address(index: MachineIndex) -> PeerAddress {
+pub(crate) fn build_address(index: MachineIndex) -> PeerAddress {
     format!("{ADDRESS_PREFIX}{index}").into()
 }
 

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use self::configurations::ConfigurationMonitor;
 #[cfg(test)]
 pub(crate) use self::machine::UNIX_SECONDS;
-pub(crate) use self::machine::{Machine, MachineIndex, Termination};
+pub(crate) use self::machine::{Machine, MachineIndex, Termination, build_address};
 use self::network::{Frame, Network};
 pub(crate) use self::process::Input;
 use self::process::Worker;
