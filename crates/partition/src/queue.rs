@@ -12,12 +12,17 @@
 use crate::operations::Operation;
 use coppicedb_model::{Key, KeyRange};
 use coppicedb_protocol::{
-    AttemptId, FeedRequest, GroupError, GroupRequest, GroupResponse, Keys, LeaderContext, MonotonicTime, NodeId,
-    ReadMode, RequestId, Timestamp, Vote,
+    AttemptId, FeedRequest, GroupError, GroupRequest, GroupResponse, LeaderContext, MonotonicTime, NodeId, ReadMode,
+    RequestId, Timestamp, Vote,
 };
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+/// A waiter with at least this time left is not added to the sorted timeouts at once, since most waits are far shorter.
+/// It also bounds how often all waiters are visited to add the remaining ones.
+const MIN_UNSORTED_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The rank of a request that needs one item for an instant.
 const FIRST_RANK: AttemptId = AttemptId { time: Timestamp(0), node_id: NodeId(0) };
@@ -55,15 +60,15 @@ impl WaitPolicy {
 
 pub(crate) struct Waiter {
     /// `None` while the request is being tried.
-    operation: Option<Operation>,
+    operation: Option<Box<Operation>>,
     pub(crate) policy: WaitPolicy,
     pub(crate) deadline: MonotonicTime,
     /// The attempt of a prepare.
     attempt: Option<AttemptId>,
     /// The items in whose queues it is. It is empty while the request waits for a migration, a prefetch or a turn.
-    pub(crate) keys: Keys,
-    /// The deadline, or the earlier time at which it may have to yield.
-    timeout_at: MonotonicTime,
+    pub(crate) keys: Vec<Key>,
+    /// The deadline, or the earlier time at which it may have to yield. `None` while [`Queues::timeouts`] lacks it.
+    timeout_at: Option<MonotonicTime>,
 }
 
 /// Keeps writers out between the two rounds of a read transaction or of a cancellation.
@@ -86,6 +91,8 @@ pub(crate) struct Queues {
     waiters: FxHashMap<RequestId, Waiter>,
     items: FxHashMap<Key, ItemQueue>,
     timeouts: BTreeSet<(MonotonicTime, RequestId)>,
+    /// At or before the deadline of every waiter that `timeouts` lacks.
+    min_unsorted_deadline: Option<MonotonicTime>,
     prepares: BTreeSet<(AttemptId, RequestId)>,
     read_lock_expiries: BTreeSet<(MonotonicTime, Key)>,
     /// Items whose waiters must be tried again.
@@ -102,7 +109,7 @@ pub(crate) struct Queues {
 
 impl Queues {
     /// Registers a request that waits, in no queue yet.
-    pub(crate) fn add_waiter(&mut self, request_id: RequestId, operation: Operation) {
+    pub(crate) fn add_waiter(&mut self, request_id: RequestId, operation: Box<Operation>, now: MonotonicTime) {
         let mut attempt = None;
         if let GroupRequest::Prepare(prepare) = &operation.request {
             attempt = Some(prepare.attempt);
@@ -110,9 +117,14 @@ impl Queues {
         }
         let policy = WaitPolicy::from_request(&operation.request);
         let deadline = operation.deadline;
-        self.timeouts.insert((deadline, request_id));
+        let timeout_at = Some(deadline).filter(|&deadline| deadline < now + MIN_UNSORTED_TIMEOUT);
+        if timeout_at.is_some() {
+            self.timeouts.insert((deadline, request_id));
+        } else {
+            self.min_unsorted_deadline = Some(self.min_unsorted_deadline.map_or(deadline, |time| time.min(deadline)));
+        }
         let operation = Some(operation);
-        let waiter = Waiter { operation, policy, deadline, attempt, keys: Keys::new(), timeout_at: deadline };
+        let waiter = Waiter { operation, policy, deadline, attempt, keys: Vec::new(), timeout_at };
         let previous = self.waiters.insert(request_id, waiter);
         assert!(previous.is_none(), "request_id={request_id:?} already waits");
     }
@@ -122,16 +134,16 @@ impl Queues {
     }
 
     pub(crate) fn get_operation_mut(&mut self, request_id: RequestId) -> Option<&mut Operation> {
-        self.waiters.get_mut(&request_id)?.operation.as_mut()
+        self.waiters.get_mut(&request_id)?.operation.as_deref_mut()
     }
 
     /// Returns `None` if `request_id` does not wait or is being tried. Otherwise the caller must then call
     /// [`Self::restore_operation`] or [`Self::remove_waiter`].
-    pub(crate) fn take_operation(&mut self, request_id: RequestId) -> Option<Operation> {
+    pub(crate) fn take_operation(&mut self, request_id: RequestId) -> Option<Box<Operation>> {
         self.waiters.get_mut(&request_id)?.operation.take()
     }
 
-    pub(crate) fn restore_operation(&mut self, request_id: RequestId, operation: Operation) {
+    pub(crate) fn restore_operation(&mut self, request_id: RequestId, operation: Box<Operation>) {
         self.waiters.get_mut(&request_id).expect("a try does not remove its own waiter").operation = Some(operation);
     }
 
@@ -175,7 +187,9 @@ impl Queues {
     pub(crate) fn remove_waiter(&mut self, request_id: RequestId) {
         self.leave_queues(request_id);
         let Some(waiter) = self.waiters.remove(&request_id) else { return };
-        self.timeouts.remove(&(waiter.timeout_at, request_id));
+        if let Some(time) = waiter.timeout_at {
+            self.timeouts.remove(&(time, request_id));
+        }
         if let Some(attempt) = waiter.attempt {
             self.prepares.remove(&(attempt, request_id));
         }
@@ -235,7 +249,7 @@ impl Queues {
 
     /// Returns the waiters that a change in the ownership of `range` can affect, oldest first.
     pub(crate) fn list_waiters(&self, range: &KeyRange) -> Vec<RequestId> {
-        let is_affected = |keys: &Keys| keys.is_empty() || keys.iter().any(|key| range.contains(key));
+        let is_affected = |keys: &[Key]| keys.is_empty() || keys.iter().any(|key| range.contains(key));
         let mut request_ids: Vec<_> =
             self.waiters.iter().filter(|(_, waiter)| is_affected(&waiter.keys)).map(|entry| *entry.0).collect();
         request_ids.sort_unstable();
@@ -245,25 +259,41 @@ impl Queues {
     /// Makes the waiter time out at `time` at the latest.
     pub(crate) fn advance_timeout(&mut self, request_id: RequestId, time: MonotonicTime) {
         let Some(waiter) = self.waiters.get_mut(&request_id) else { return };
-        self.timeouts.remove(&(waiter.timeout_at, request_id));
-        waiter.timeout_at = waiter.timeout_at.min(time);
-        self.timeouts.insert((waiter.timeout_at, request_id));
+        let previous_time = waiter.timeout_at.unwrap_or(waiter.deadline);
+        self.timeouts.remove(&(previous_time, request_id));
+        self.timeouts.insert((*waiter.timeout_at.insert(previous_time.min(time)), request_id));
+    }
+
+    /// Adds every waiter to `timeouts`.
+    fn sort_timeouts(&mut self) {
+        self.min_unsorted_deadline = None;
+        for (&request_id, waiter) in self.waiters.iter_mut().filter(|(_, waiter)| waiter.timeout_at.is_none()) {
+            self.timeouts.insert((*waiter.timeout_at.insert(waiter.deadline), request_id));
+        }
     }
 
     /// Returns a waiter whose timeout is due, and resets that timeout to its deadline. The caller removes the waiter
     /// if the deadline has passed too.
     pub(crate) fn pop_due_waiter(&mut self, now: MonotonicTime) -> Option<RequestId> {
+        if self.min_unsorted_deadline.is_some_and(|time| time <= now) {
+            self.sort_timeouts();
+        }
         let (_, request_id) = *self.timeouts.first().filter(|(time, _)| *time <= now)?;
         self.timeouts.pop_first();
         let waiter = self.waiters.get_mut(&request_id)?;
-        waiter.timeout_at = waiter.deadline;
-        self.timeouts.insert((waiter.timeout_at, request_id));
+        self.timeouts.insert((*waiter.timeout_at.insert(waiter.deadline), request_id));
         Some(request_id)
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<MonotonicTime> {
         let read_lock_expiry = self.read_lock_expiries.first().map(|entry| entry.0);
-        self.timeouts.first().map(|entry| entry.0).into_iter().chain(read_lock_expiry).min()
+        self.timeouts
+            .first()
+            .map(|entry| entry.0)
+            .into_iter()
+            .chain(read_lock_expiry)
+            .chain(self.min_unsorted_deadline)
+            .min()
     }
 
     pub(crate) fn add_read_lock(&mut self, key: &Key, lock: ReadLock) {
@@ -302,6 +332,7 @@ impl Queues {
     }
 
     pub(crate) fn take_request_ids(&mut self) -> Vec<RequestId> {
+        self.sort_timeouts();
         std::mem::take(self).timeouts.into_iter().map(|entry| entry.1).collect()
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use coppicedb_model::Key;
-use coppicedb_protocol::{Column, Effect};
+use coppicedb_protocol::{Column, Effect, ITEM_COLUMN};
 use coppicedb_storage::{SnapshotEntry, SpaceId, Storage};
 use serde::{Deserialize, Serialize};
 
@@ -66,15 +66,15 @@ impl StoreId {
         storage.preload_values(self.iterate_replaced_keys(effects));
     }
 
-    /// Omits the keys of insertions and deletions, most of which are sequential.
+    /// Omits the keys of insertions, and of deletions other than those of items. Most of them are sequential.
     fn iterate_replaced_keys<V>(
         self,
         effects: &[Effect<impl AsRef<[u8]>, V>],
     ) -> impl Iterator<Item = (SpaceId, &[u8])> {
         effects.iter().filter_map(move |effect| match effect {
-            Effect::Put { column, key, .. } | Effect::Move { column, key, .. } => {
-                Some((self.get_space(*column), key.as_ref()))
-            }
+            Effect::Put { column, key, .. }
+            | Effect::Move { column, key, .. }
+            | Effect::Delete { column: column @ ITEM_COLUMN, key } => Some((self.get_space(*column), key.as_ref())),
             Effect::Insert { .. } | Effect::Delete { .. } | Effect::DeleteRange { .. } => None,
         })
     }

@@ -15,6 +15,7 @@ mod copy;
 mod disk;
 mod engine_copy;
 mod error;
+mod key_filter;
 mod key_list;
 mod log;
 mod marker;

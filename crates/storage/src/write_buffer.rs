@@ -13,6 +13,7 @@ use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyMap, KeyRange, SharedKeyMap};
 
 use crate::arena::ValueArena;
+use crate::key_filter::KeyFilter;
 use crate::merge::{BaseScan, Merge};
 
 /// Estimated memory that an entry occupies beside its key and value.
@@ -54,6 +55,9 @@ pub struct SpaceBuffer {
     index_bytes: usize,
     deletion_count: usize,
     arena: ValueArena,
+    /// [`WriteBuffer::key_filter`] can lack keys of this space. Spaces with insertions have many short-lived keys and few
+    /// point reads, so they stay out of it.
+    is_unfiltered: bool,
 }
 
 /// Returns the estimated memory of an entry of a write buffer or the item cache, without its value.
@@ -168,15 +172,24 @@ pub struct WriteBuffer {
     dropped_spaces: Vec<Range<SpaceId>>,
     /// The large buffers of dropped spaces, which nothing reads.
     dropped_buffers: Vec<Arc<SpaceBuffer>>,
+    /// Has the key of every entry, except in unfiltered spaces.
+    key_filter: KeyFilter,
     size_bytes: usize,
     deletion_count: usize,
 }
 
 impl WriteBuffer {
+    /// Returns an empty buffer that answers most reads of other keys without a search, until it has about `size_bytes`.
+    pub(crate) fn with_key_filter(size_bytes: u64) -> Self {
+        Self { key_filter: KeyFilter::new(size_bytes), ..Self::default() }
+    }
+
     /// Returns `None` if the base decides, `Some(None)` if `key` is deleted, and otherwise its value.
     pub fn get(&self, space: SpaceId, key: &[u8]) -> Option<Option<&Bytes>> {
         if let Some(buffer) = self.spaces.get(&space) {
-            if let Some(entry) = buffer.entries.get(key) {
+            if (buffer.is_unfiltered || self.key_filter.may_contain(space, key))
+                && let Some(entry) = buffer.entries.get(key)
+            {
                 return Some(entry.value.as_ref());
             }
             if buffer.find_deleted_range(key).is_some_and(|(_, end)| *key < **end) {
@@ -231,22 +244,25 @@ impl WriteBuffer {
 
     /// Sets `key` to `value`.
     pub fn put(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
-        self.update_space(space, |buffer| buffer.copy_entry(key, value, false));
+        self.write_key(space, key, |buffer| buffer.copy_entry(key, value, false));
     }
 
     /// Sets `key`, which must be absent, to `value`. Deleting it from this buffer then leaves no tombstone.
     pub fn insert_new(&mut self, space: SpaceId, key: &[u8], value: &[u8]) {
-        self.update_space(space, |buffer| buffer.copy_entry(key, value, true));
+        self.update_space(space, |buffer| {
+            buffer.is_unfiltered = true;
+            buffer.copy_entry(key, value, true);
+        });
     }
 
     /// Sets `key` to a `value` that this buffer returned, and whose memory it therefore counts already.
     pub(crate) fn put_buffered(&mut self, space: SpaceId, key: &[u8], value: Bytes) {
-        self.update_space(space, |buffer| buffer.write_entry(key, Some(value), false));
+        self.write_key(space, key, |buffer| buffer.write_entry(key, Some(value), false));
     }
 
     /// Deletes `key`.
     pub fn delete(&mut self, space: SpaceId, key: &[u8]) {
-        self.update_space(space, |buffer| buffer.write_entry(key, None, false));
+        self.write_key(space, key, |buffer| buffer.write_entry(key, None, false));
     }
 
     /// Deletes `key` and returns its value, if this buffer has one.
@@ -290,6 +306,7 @@ impl WriteBuffer {
         changes.dropped_spaces.iter().for_each(|spaces| self.drop_spaces(spaces.clone()));
         for (space, source) in changes.iterate_spaces() {
             self.update_space(space, |buffer| {
+                buffer.is_unfiltered = true;
                 for (start, end) in &source.deleted_ranges {
                     buffer.delete_range(&KeyRange { start: start.clone(), end: end.clone() });
                 }
@@ -363,6 +380,17 @@ impl WriteBuffer {
 
     fn is_dropped(&self, space: SpaceId) -> bool {
         self.dropped_spaces.iter().any(|spaces| spaces.contains(&space))
+    }
+
+    /// Runs `write`, which can add an entry for `key` and for no other.
+    fn write_key(&mut self, space: SpaceId, key: &[u8], write: impl FnOnce(&mut SpaceBuffer)) {
+        let is_unfiltered = self.update_space(space, |buffer| {
+            write(buffer);
+            buffer.is_unfiltered
+        });
+        if !is_unfiltered {
+            self.key_filter.insert_key(space, key);
+        }
     }
 
     fn update_space<T>(&mut self, space: SpaceId, update: impl FnOnce(&mut SpaceBuffer) -> T) -> T {

@@ -118,12 +118,12 @@ impl Scheduler {
             request => prefetch_items(context, group, request, request_id),
         };
         if is_prefetching || operation.prefetch_records_once(context.store, &group.records, request_id) {
-            return self.queues.add_waiter(request_id, operation);
+            return self.queues.add_waiter(request_id, Box::new(operation), context.now);
         }
         let result = self.try_operation(context, group, request_id, &mut operation);
         if let Some(block_reason) = send_reply(context, request_id, result) {
             context.counters.queued_request_count += 1;
-            self.queues.add_waiter(request_id, operation);
+            self.queues.add_waiter(request_id, Box::new(operation), context.now);
             self.enqueue_blocked_request(context, group, request_id, block_reason);
         }
     }

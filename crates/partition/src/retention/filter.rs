@@ -1,5 +1,7 @@
 //! A split-block Bloom filter that can be halved without its keys. A lookup reads one cache line.
 
+use coppicedb_model::preload_memory;
+
 const WORD_COUNT: usize = 8;
 const BIT_INDEX_BITS: u32 = u64::BITS.ilog2();
 
@@ -41,17 +43,22 @@ impl Filter {
         Self { blocks, initial_block_count: block_count as u32, halving_count: 0 }
     }
 
-    fn select_block(&self, probe: &FilterProbe) -> usize {
-        (((probe.hash >> u32::BITS) * u64::from(self.initial_block_count)) >> (u32::BITS + self.halving_count)) as usize
+    fn select_block(&self, hash: u64) -> usize {
+        (((hash >> u32::BITS) * u64::from(self.initial_block_count)) >> (u32::BITS + self.halving_count)) as usize
     }
 
     pub(super) fn insert_hash(&mut self, probe: &FilterProbe) {
-        self.blocks[self.select_block(probe)].merge_bits(&probe.mask);
+        self.blocks[self.select_block(probe.hash)].merge_bits(&probe.mask);
+    }
+
+    /// Starts to load the block of `hash` into the processor's cache.
+    pub(super) fn preload_block(&self, hash: u64) {
+        preload_memory(std::slice::from_ref(&self.blocks[self.select_block(hash)]));
     }
 
     #[inline]
     pub(super) fn may_contain(&self, probe: &FilterProbe) -> bool {
-        let block = &self.blocks[self.select_block(probe)];
+        let block = &self.blocks[self.select_block(probe.hash)];
         let has_bits = |word_count| {
             let words = block.0[..word_count].iter().zip(&probe.mask.0);
             words.fold(0, |missing_bits, (word, bit)| missing_bits | (bit & !word)) == 0

@@ -14,14 +14,18 @@ use crate::layout::RETENTION_INDEX;
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key};
 use coppicedb_protocol::{Column, Effect, GroupStore, Timestamp, decode_stored, encode};
+use smallvec::SmallVec;
 use std::cell::Cell;
 use std::mem;
 
 /// A new leader reads the records of the open block, so a block ends at either of these limits.
 const MAX_BLOCK_RECORD_COUNT: usize = 1_024;
 const MAX_BLOCK_RECORD_BYTES: usize = 256 << 10;
-/// At this size, about one lookup in 60,000 passes a filter falsely.
-const MAX_FILTER_BYTES_PER_RECORD: f64 = 4.0;
+/// At this size, about one lookup in 11,000 passes a filter falsely. A larger filter costs more reads of items than it saves
+/// reads of pages, since the item cache gives up that memory.
+const MAX_FILTER_BYTES_PER_RECORD: f64 = 3.0;
+/// The capacity of [`ExcludedHashes`]. It covers the lookups of one log between a prepare and its commit.
+const EXCLUDED_HASH_COUNT: usize = 128;
 /// The shares of the memory limit. The remainder is for the segment that is being sealed.
 const FILTER_MEMORY_SHARE: f64 = 0.6;
 const TABLE_MEMORY_SHARE: f64 = 0.3;
@@ -49,6 +53,7 @@ pub(super) struct RecordIndex {
     /// The number of closed segments without a filter. `builder` belongs to the first of them.
     unfiltered_segment_count: usize,
     builder: Option<FilterBuilder>,
+    excluded_hashes: ExcludedHashes,
     max_bytes_per_record: f64,
     latest_floor: Timestamp,
     page_read_count: Cell<u64>,
@@ -61,6 +66,20 @@ struct OpenBlock {
     summary: Summary,
     hashes: Vec<[u8; size_of::<u64>()]>,
     record_bytes: usize,
+}
+
+/// Recent hashes that the filter of every closed segment excludes. A request looks each of its ids up several times.
+struct ExcludedHashes(Box<[Cell<u64>; EXCLUDED_HASH_COUNT]>);
+
+impl ExcludedHashes {
+    /// Each slot starts with a hash that belongs to another slot.
+    fn new() -> Self {
+        Self(Box::new(std::array::from_fn(|index| Cell::new(!index as u64))))
+    }
+
+    fn get_slot(&self, hash: u64) -> &Cell<u64> {
+        &self.0[hash as usize % EXCLUDED_HASH_COUNT]
+    }
 }
 
 fn delete_blocks(store: &mut dyn GroupStore, column: Column, last_end_sequence: u64) {
@@ -78,6 +97,7 @@ impl RecordIndex {
             open_block: OpenBlock::default(),
             unfiltered_segment_count: 0,
             builder: None,
+            excluded_hashes: ExcludedHashes::new(),
             max_bytes_per_record: f64::MAX,
             latest_floor: Timestamp::default(),
             page_read_count: Cell::new(0),
@@ -169,6 +189,7 @@ impl RecordIndex {
         let segment = Segment::new(self.column, self.get_end_sequence());
         self.closed_segments.push(mem::replace(&mut self.open_segment, segment));
         self.unfiltered_segment_count += 1;
+        self.excluded_hashes = ExcludedHashes::new();
     }
 
     /// Ends the open segment, so that its records can expire.
@@ -205,17 +226,29 @@ impl RecordIndex {
         Some(summary)
     }
 
-    /// Returns the segments whose filters do not rule `hash` out, the newest first.
-    fn iterate_candidates(&self, hash: u64) -> impl Iterator<Item = &Segment> {
+    /// Returns the closed segments whose filters do not rule `hash` out, the newest first.
+    fn list_closed_candidates(&self, hash: u64) -> SmallVec<[&Segment; 2]> {
+        let excluded_hash = self.excluded_hashes.get_slot(hash);
+        if excluded_hash.get() == hash {
+            return SmallVec::new();
+        }
+        self.closed_segments.iter().filter_map(Segment::get_filter).for_each(|filter| filter.preload_block(hash));
         let probe = create_probe(hash);
-        let closed_segments = self.closed_segments.iter().rev().filter(move |segment| segment.may_contain(&probe));
-        std::iter::once(&self.open_segment).chain(closed_segments)
+        let segments: SmallVec<_> =
+            self.closed_segments.iter().rev().filter(|segment| segment.may_contain(&probe)).collect();
+        if segments.is_empty() {
+            excluded_hash.set(hash);
+        }
+        segments
     }
 
     /// Returns the highest sequence number below `end_sequence` of a record that may have `hash`. Repeated calls reach
     /// the latest record that has it.
     pub(super) fn find_sequence(&self, store: &mut dyn GroupStore, hash: u64, end_sequence: u64) -> Option<u64> {
-        self.iterate_candidates(hash).find_map(|segment| {
+        if let Some(sequence) = self.open_segment.find_sequence(store, hash, end_sequence) {
+            return Some(sequence);
+        }
+        self.list_closed_candidates(hash).into_iter().find_map(|segment| {
             if segment.is_sealed() {
                 self.page_read_count.update(|count| count + 1);
                 self.unfiltered_read_count.update(|count| count + u64::from(segment.get_filter().is_none()));
@@ -226,7 +259,7 @@ impl RecordIndex {
 
     /// Returns the keys of the pages that a lookup of `hash` can read.
     pub(super) fn iterate_page_keys(&self, hash: u64) -> impl Iterator<Item = Key> {
-        self.iterate_candidates(hash).filter_map(move |segment| segment.find_page_key(hash))
+        self.list_closed_candidates(hash).into_iter().filter_map(move |segment| segment.find_page_key(hash))
     }
 
     pub(super) fn has_background_work(&self) -> bool {
@@ -464,6 +497,18 @@ mod tests {
             assert!(size.memory_bytes <= LIMIT_BYTES, "size={size:?}");
         }
         fixture.assert_records_are_found(0);
+    }
+
+    #[test]
+    fn test_hash_that_was_absent_is_found_after_its_segment_has_closed() {
+        let mut fixture = Fixture::new(5);
+        for (sequence, hash) in [0, 1, u64::MAX].into_iter().enumerate() {
+            fixture.index.find_sequence(&mut fixture.store, hash, 0);
+            fixture.append_hash(hash);
+            fixture.index.close_segment(&mut fixture.store);
+            assert_eq!(fixture.find_sequence(hash), Some(sequence as u64));
+            fixture.finish_background_work();
+        }
     }
 
     #[test]

@@ -22,6 +22,9 @@ const MAX_MEAN_PAGE_ENTRY_COUNT: usize = 512;
 const WRITE_STEP_PAGE_COUNT: usize = 32;
 const READ_STEP_PAGE_COUNT: usize = 128;
 
+/// A hash in little-endian order. Unlike a `u64`, it adds no padding to the entry of a hash table.
+type HashBytes = [u8; size_of::<u64>()];
+
 /// The kinds of key in [`RETENTION_INDEX`].
 #[derive(Clone, Copy)]
 pub(super) enum IndexKey {
@@ -81,7 +84,7 @@ pub(super) struct Segment {
     first_sequence: u64,
     summary: Summary,
     /// The offset of the latest record by hash. There is no shard once the segment is sealed.
-    shards: Vec<FxHashMap<u64, u64>>,
+    shards: Vec<FxHashMap<HashBytes, u32>>,
     /// A new leader has none at first, and reads a page for each lookup.
     filter: Option<Filter>,
 }
@@ -127,13 +130,13 @@ impl Segment {
 
     /// A slot of a hash table has one control byte.
     pub(super) fn count_table_bytes(&self) -> usize {
-        self.shards.iter().map(|shard| shard.capacity() * 8 / 7).sum::<usize>() * (size_of::<(u64, u64)>() + 1)
+        self.shards.iter().map(|shard| shard.capacity() * 8 / 7).sum::<usize>() * (size_of::<(HashBytes, u32)>() + 1)
     }
 
     /// Adds the records that follow the segment's last one. `summary` describes them.
     pub(super) fn add_records(&mut self, hashes: impl Iterator<Item = u64>, summary: Summary) {
-        for (offset, hash) in (self.count_records() as u64..).zip(hashes) {
-            self.shards[select_part(hash, SHARD_COUNT)].insert(hash, offset);
+        for (offset, hash) in (self.count_records() as u32..).zip(hashes) {
+            self.shards[select_part(hash, SHARD_COUNT)].insert(hash.to_le_bytes(), offset);
         }
         self.summary.append_summary(summary);
         assert!(self.has_capacity(0), "record_count={} overflows an entry", self.count_records());
@@ -163,7 +166,7 @@ impl Segment {
     pub(super) fn find_sequence(&self, store: &mut dyn GroupStore, hash: u64, end_sequence: u64) -> Option<u64> {
         let convert_offset = |offset| Some(self.first_sequence + offset).filter(|sequence| *sequence < end_sequence);
         let Some(key) = self.find_page_key(hash) else {
-            return convert_offset(*self.shards[select_part(hash, SHARD_COUNT)].get(&hash)?);
+            return convert_offset(u64::from(*self.shards[select_part(hash, SHARD_COUNT)].get(&hash.to_le_bytes())?));
         };
         let page = store.get(RETENTION_INDEX, &key)?;
         let (entries, _) = page.as_chunks();
@@ -202,8 +205,8 @@ impl Segment {
         let page_count = self.count_pages();
         let end_page_index = builder.next_page_index + page_count.div_ceil(SHARD_COUNT);
         let [start, end] = [builder.next_page_index, end_page_index].map(|index| index * SHARD_COUNT / page_count);
-        let mut entries: Vec<u64> =
-            self.shards[start..end].iter().flatten().map(|(hash, offset)| hash & !OFFSET_MASK | offset).collect();
+        let build_entry = |(&hash, &offset)| u64::from_le_bytes(hash) & !OFFSET_MASK | u64::from(offset);
+        let mut entries: Vec<u64> = self.shards[start..end].iter().flatten().map(build_entry).collect();
         entries.sort_unstable();
         for page in entries.chunk_by(|&left, &right| select_part(left, page_count) == select_part(right, page_count)) {
             let key = self.build_page_key(select_part(page[0], page_count));

@@ -41,7 +41,7 @@ use crate::log::{LogProgress, SegmentPool};
 use crate::store::Layers;
 use crate::{
     CheckpointId, CheckpointJob, DiskUsage, Engine, EngineStatus, LogJob, LogSequence, StorageConfig, StorageError,
-    WriteLoad,
+    WriteBuffer, WriteLoad,
 };
 
 /// Ticks between checkpoints whose purpose is to free disk space.
@@ -179,7 +179,8 @@ impl Storage {
         let id =
             self.checkpointer.begin_checkpoint(self.format.version, self.get_appended_sequence(), position, state)?;
         self.maintenance.get_spill_queue().set_barrier();
-        let changes = mem::take(&mut self.layers.active);
+        let changes =
+            mem::replace(&mut self.layers.active, WriteBuffer::with_key_filter(self.config.write_buffer_bytes));
         if is_replacement {
             self.layers.frozen.apply_changes(&changes);
             self.maintenance.get_released_buffers().lock().push(changes);

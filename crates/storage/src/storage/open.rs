@@ -132,7 +132,7 @@ impl Storage {
             CheckpointWorker { engine: Arc::clone(&engine), pool: Arc::clone(&pool), spill_directory };
         let mut storage = Self {
             layers: Layers {
-                active: WriteBuffer::default(),
+                active: WriteBuffer::with_key_filter(config.write_buffer_bytes),
                 frozen: WriteBuffer::default(),
                 engine: engine.clone(),
                 copies: Default::default(),

@@ -1,0 +1,44 @@
+# The lookups of a leader beyond memory
+
+## Method
+
+Three nodes with `--memory 384MB --direct-io` ran `purlane --variant new-keys` on 3,840 MB, on six cores of a 32-core EPYC VM whose other cores and disk were busy.
+The builds had no link-time optimization. At a fixed rate a node spends spare time on smaller turns, so the CPU for a request did not show these changes: it was 123 to 126 us with and without them.
+The table therefore has shares of all `perf` samples at 3,600 item writes/s for each core. The shard's thread has half of those samples. Each cell lists single runs of 5 or 6 s.
+
+## Changes
+
+| Change | Before, % | After, % | Kept |
+| --- | --- | --- | --- |
+| A Bloom filter of each write buffer's keys, with its upkeep. Most reads beyond memory miss both buffers. | 1.51, 1.43 | 0.8 | Superseded |
+| The same without the spaces that have insertions, which are most of the keys and none of the reads | | 0.55 to 0.6 | Yes |
+| The filters of the record logs are preloaded when a request arrives, and a hash that all exclude is remembered | 2.03 | 1.11 | No. The lines left the cache during the cold read. |
+| The same, and probed at once | | 0.70 | No, for its code |
+| They are preloaded within the lookup | | 0.74 | Yes |
+| A waiter is boxed, and enters the sorted timeouts only if it still waits near its deadline | 0.63 | 0.31 to 0.45 | Yes |
+| The record indexes have filters of 3 bytes for a record in place of 4, and table entries of 12 bytes in place of 16 | | | Yes |
+
+The last row is by calculation. At 4,200 item writes/s for each core a node holds about 11 million records after 21 minutes, so it returns about 14 MB to an item cache of at most 81 MB.
+It costs about 0.0015 reads of index pages for a request.
+
+## What the fixes of format 10 cost
+
+| Fix | Cost on the main job |
+| --- | --- |
+| [Replay records](../bugs/7127-retry-without-identity.md) | 0.5% of the samples, and about half of the filter probes. They are 4.5% of the logged bytes, and four fifths of the indexed records. Without TLS, release 0.2.0 has them too. |
+| [The check for lost items](../bugs/7024-one-lost-key-ends-a-group.md) | No sample. It is one test of an empty set. |
+
+The other logged bytes are items with 75%, the events of intents with 14%, and retry records, tokens and index blocks with 5%. An entry had only 2 to 3 item writes.
+
+## What did not pay
+
+One process switched between these settings every 200 ms for 16 s, at 3,300 item writes/s for each core.
+
+| Setting | Applying entries, % | The whole turn, % |
+| --- | --- | --- |
+| As before | 3.48 | 24.46 |
+| A follower applies the entries of 10 ms together, and preloads their keys together | 3.32 | 24.56 |
+| The leader too | 3.21 | 24.31 |
+| Followers only, and the bundles of the intent log are deleted 16 at a time | 3.40 | 24.55 |
+
+The guess was that small entries leave the maps cold, and that batches would halve that cost. It was wrong, and none of this code stayed.
