@@ -11,9 +11,10 @@
 
 use crate::send_time::SendClock;
 use bytes::BufMut;
+use coppicedb_model::preload_memory;
 use coppicedb_protocol::REQUEST_TIMEOUT;
 use std::task::{Context, Poll, ready};
-use std::{cell::Cell, future::poll_fn, io, pin::pin, time::Duration};
+use std::{cell::Cell, future::poll_fn, io, pin::pin, ptr::slice_from_raw_parts, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -25,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// A wait for the client counts until this long after the last poll that found the socket empty. Otherwise none of the
 /// waits of an upload would count if its packets were less than [`POLL_INTERVAL`] apart.
 const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(100);
+/// A request without an item fits.
+const PRELOADED_INPUT_BYTES: usize = 768;
 
 /// The time of the latest poll of one thread's event loop.
 pub(crate) struct PollClock {
@@ -193,7 +196,13 @@ impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
     }
 
     async fn read_bytes(&mut self, buffer: &mut impl BufMut) -> (io::Result<usize>, Duration) {
+        let mut has_waited = false;
         let poll_input = |context: &mut Context<'_>| {
+            // After a wait, the kernel would not find the buffer in the processor's cache.
+            if std::mem::replace(&mut has_waited, true) {
+                let chunk = buffer.chunk_mut();
+                preload_memory(slice_from_raw_parts(chunk.as_mut_ptr(), chunk.len().min(PRELOADED_INPUT_BYTES)));
+            }
             let result = pin!(self.inner.read_buf(buffer)).poll(context);
             (result, (self.has_partial_record)(&self.inner))
         };

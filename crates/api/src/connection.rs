@@ -9,17 +9,16 @@
 use crate::arrival::{Arrival, DatedStream, MAX_REQUEST_LIFETIME};
 use crate::chunked::{ChunkedDecoder, MAX_FRAMING_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::input::InputBuffer;
 use crate::large_requests::LARGE_STEP_BYTES;
-use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, MAX_HEADER_COUNT, Request, ResponseBuffer};
+use crate::message::{MAX_BODY_BYTES, MAX_HEAD_BYTES, Request, ResponseBuffer};
 use crate::send_time::DeadlineStart;
 use crate::{Backend, Server};
 use futures_util::future::select;
 use std::future::{pending, poll_fn};
-use std::mem::MaybeUninit;
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::task::Poll;
+use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::SetOnce;
@@ -90,13 +89,16 @@ impl Drop for Reservation<'_> {
 
 /// Applies deadlines with one timer that is not registered again for each request: it may fire before the current
 /// deadline, and only then is it moved.
-struct DeadlineTimer(Pin<Box<Sleep>>);
+struct DeadlineTimer<'a>(Pin<&'a mut Sleep>);
 
-impl DeadlineTimer {
+impl DeadlineTimer<'_> {
     /// Returns the output of `future`, or `None` at `deadline`.
-    async fn run_until<T>(&mut self, deadline: Instant, future: impl Future<Output = T>) -> Option<T> {
-        let mut future = pin!(future);
-        poll_fn(|context| {
+    fn run_until<T>(
+        &mut self,
+        deadline: Instant,
+        mut future: Pin<&mut impl Future<Output = T>>,
+    ) -> impl Future<Output = Option<T>> {
+        poll_fn(move |context| {
             if let Poll::Ready(output) = future.as_mut().poll(context) {
                 return Poll::Ready(Some(output));
             }
@@ -111,7 +113,6 @@ impl DeadlineTimer {
             }
             Poll::Pending
         })
-        .await
     }
 }
 
@@ -143,12 +144,11 @@ impl ChunkedHead {
     }
 }
 
-struct Connection<'a, B, S> {
+struct Connection<'a, 'b, B, S> {
     server: &'a Server<B>,
-    stream: DatedStream<'a, S>,
-    timer: DeadlineTimer,
-    /// Another thread shares it only while it processes a large body.
-    input: Arc<Vec<u8>>,
+    stream: &'b mut DatedStream<'a, S>,
+    timer: DeadlineTimer<'b>,
+    input: InputBuffer,
     response: ResponseBuffer,
 }
 
@@ -157,55 +157,62 @@ impl<B: Backend> Server<B> {
     /// the number of connections.
     ///
     /// Returns the idle `stream` if [`Backend::should_release_connection`] asks for it.
-    pub async fn serve_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
+    pub fn serve_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
         &'a self,
         stream: DatedStream<'a, S>,
-    ) -> Option<DatedStream<'a, S>> {
+    ) -> impl Future<Output = Option<DatedStream<'a, S>>> {
         // A new connection sends its first request at once, so it gets the shorter timeout.
-        self.serve_requests(stream, self.config.transfer_timeout).await
+        self.serve_requests(stream, self.config.transfer_timeout)
     }
 
     /// Like [`Self::serve_connection`], for a `stream` that another server has released.
-    pub async fn resume_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
+    pub fn resume_connection<'a, S: AsyncRead + AsyncWrite + Unpin>(
         &'a self,
         stream: DatedStream<'a, S>,
-    ) -> Option<DatedStream<'a, S>> {
-        self.serve_requests(stream, self.config.idle_timeout).await
+    ) -> impl Future<Output = Option<DatedStream<'a, S>>> {
+        self.serve_requests(stream, self.config.idle_timeout)
     }
 
-    async fn serve_requests<'a, S: AsyncRead + AsyncWrite + Unpin>(
+    #[expect(clippy::manual_async_fn, reason = "an `async fn` would store `stream` twice")]
+    fn serve_requests<'a, S: AsyncRead + AsyncWrite + Unpin>(
         &'a self,
-        stream: DatedStream<'a, S>,
+        mut stream: DatedStream<'a, S>,
         mut idle_timeout: Duration,
-    ) -> Option<DatedStream<'a, S>> {
-        let timer = DeadlineTimer(Box::pin(tokio::time::sleep(self.config.transfer_timeout)));
-        let input = Arc::new(Vec::with_capacity(INITIAL_INPUT_BYTES));
-        let response = ResponseBuffer::default();
-        let mut connection = Connection { server: self, stream, timer, input, response };
-        let mut shutdown = pin!(self.wait_for_shutdown());
-        let termination = loop {
-            if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
-                break Termination::Close;
-            }
-            if let Err(termination) = connection.serve_request().await {
-                break termination;
-            }
-            if connection.input.is_empty() && self.backend.should_release_connection() {
-                return Some(connection.stream);
-            }
-            idle_timeout = self.config.idle_timeout;
-        };
-        Box::pin(connection.close_stream(termination)).await;
-        None
+    ) -> impl Future<Output = Option<DatedStream<'a, S>>> {
+        async move {
+            let sleep = pin!(tokio::time::sleep(self.config.transfer_timeout));
+            let mut connection = Connection {
+                server: self,
+                stream: &mut stream,
+                timer: DeadlineTimer(sleep),
+                input: InputBuffer::Owned(Vec::with_capacity(INITIAL_INPUT_BYTES)),
+                response: ResponseBuffer::default(),
+            };
+            let mut shutdown = pin!(self.wait_for_shutdown());
+            let termination = loop {
+                if !connection.wait_for_request(idle_timeout, shutdown.as_mut()).await {
+                    break Termination::Close;
+                }
+                if let Err(termination) = connection.serve_request().await {
+                    break termination;
+                }
+                if connection.input.is_empty() && self.backend.should_release_connection() {
+                    return Some(stream);
+                }
+                idle_timeout = self.config.idle_timeout;
+            };
+            Box::pin(connection.close_stream(termination)).await;
+            None
+        }
     }
 }
 
-impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
+impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, '_, B, S> {
     /// Returns whether the first bytes of a request have arrived.
     async fn wait_for_request(&mut self, timeout: Duration, shutdown: Pin<&mut impl Future<Output = ()>>) -> bool {
         if self.input.is_empty() {
-            let read = pin!(self.stream.read_request_bytes(Arc::make_mut(&mut self.input)));
-            self.timer.run_until(Instant::now() + timeout, select(read, shutdown)).await;
+            let read = pin!(self.stream.read_request_bytes(self.input.get_bytes_mut()));
+            self.timer.run_until(Instant::now() + timeout, pin!(select(read, shutdown))).await;
         }
         !self.input.is_empty()
     }
@@ -217,13 +224,16 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         let mut input_reservation = Reservation::new(&server.config.buffered_bytes);
         let deadline = started_at + server.config.transfer_timeout;
         let mut decoded_body_bytes = None;
-        let mut headers;
+        let disconnection = SetOnce::new();
+        let mut parsed_request;
         let request = loop {
-            headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
-            let request = Request::parse(&self.input, &mut headers, decoded_body_bytes).map_err(Termination::Reject)?;
-            let (size_bytes, is_retry) = match request {
+            if self.input.len() > UNCOUNTED_BUFFER_BYTES {
+                self.input.enable_sharing();
+            }
+            parsed_request = Request::parse(&self.input, decoded_body_bytes).map_err(Termination::Reject)?;
+            let (size_bytes, is_retry) = match &mut parsed_request {
                 Some(request) if request.has_pending_chunks => {
-                    let head = ChunkedHead::new(server, &request);
+                    let head = ChunkedHead::new(server, request);
                     decoded_body_bytes =
                         Some(Box::pin(self.read_chunks(head, deadline, &mut input_reservation)).await?);
                     read_at = Instant::now();
@@ -232,8 +242,8 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
                 Some(request) if request.size_bytes <= self.input.len() => break request,
                 Some(request) => {
                     if request.size_bytes > UNCOUNTED_BUFFER_BYTES {
-                        let result = server.check_request_head(&request);
-                        result.map_err(|error| Termination::Reject(server.audit_error(&request, error)))?;
+                        let result = server.check_request_head(request);
+                        result.map_err(|error| Termination::Reject(server.audit_error(request, error)))?;
                     }
                     let progress = (request.size_bytes, request.is_possible_retry() || request.is_possible_copy());
                     if request.expects_continue {
@@ -255,29 +265,28 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.
             tokio::task::yield_now().await;
         }
-        let mut pipelined_byte = match probe_stream(&mut self.stream).await? {
+        let mut pipelined_byte = match probe_stream(self.stream).await? {
             StreamState::Open { pipelined_byte } => pipelined_byte,
-            StreamState::HalfClosed => {
-                server.admit_half_closed(&request).map(|()| None).map_err(Termination::Reject)?
-            }
+            StreamState::HalfClosed => server.admit_half_closed(request).map(|()| None).map_err(Termination::Reject)?,
         };
-        let disconnection = SetOnce::new();
-        let mut request = request.attach_disconnection(&disconnection);
-        let deadline_start = self.stream.get_send_clock().date_request(&request, first_byte_at, received_at);
+        request.disconnection = Some(&disconnection);
+        let has_body = request.method != "HEAD";
+        let deadline_start = self.stream.get_send_clock().date_request(request, first_byte_at, received_at);
         if let DeadlineStart::At(started_at) = deadline_start {
             request.upload_duration = started_at.saturating_duration_since(first_byte_at);
         }
         select(
-            pin!(server.handle_request(&request, &mut self.response, received_at, deadline_start)),
-            pin!(watch_stream(&mut self.stream, &mut pipelined_byte, &disconnection)),
+            pin!(server.handle_request(request, &mut self.response, received_at, deadline_start)),
+            pin!(watch_stream(self.stream, &mut pipelined_byte, &disconnection)),
         )
         .await;
 
-        let (is_keep_alive, has_body) = (request.is_keep_alive, request.method != "HEAD");
+        let is_keep_alive = request.is_keep_alive;
         // The original of a proxy's copy can still run on another gateway. `received_at` can precede its arrival.
         let conclusive_at =
             std::mem::take(&mut self.response.waits_for_original).then(|| read_at + MAX_REQUEST_LIFETIME);
-        self.finish_request(request.size_bytes, pipelined_byte);
+        let request_bytes = request.size_bytes;
+        self.finish_request(request_bytes, pipelined_byte);
         drop(input_reservation);
         if let Some(conclusive_at) = conclusive_at {
             Box::pin(sleep_until(conclusive_at)).await;
@@ -295,13 +304,13 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         self.stream.get_send_clock().record_output();
         write_message(&mut self.stream.inner, &mut self.timer, server, message).await?;
 
-        self.response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
+        self.response.free_buffers();
         if is_keep_alive { Ok(()) } else { Err(Termination::Close) }
     }
 
     /// Removes the request that has been executed from the input.
     fn finish_request(&mut self, request_bytes: usize, pipelined_byte: Option<u8>) {
-        let input = Arc::make_mut(&mut self.input);
+        let input = self.input.get_bytes_mut();
         input.drain(..request_bytes);
         input.extend(pipelined_byte);
         input.shrink_to(UNCOUNTED_BUFFER_BYTES);
@@ -309,10 +318,10 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
 
     /// Makes room for more input. The buffer grows with the bytes that have arrived, not with the declared length.
     fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
-        if self.input.len() == self.input.capacity() {
-            let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(self.input.len() * 4);
+        let input = self.input.get_bytes_mut();
+        if input.len() == input.capacity() {
+            let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(input.len() * 4);
             reservation.grow_for_upload(capacity, size_bytes, self.server.config.max_buffered_bytes)?;
-            let input = Arc::make_mut(&mut self.input);
             input.reserve_exact(capacity - input.len());
         }
         Ok(())
@@ -331,9 +340,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         let mut decoder = ChunkedDecoder::new(head.size_bytes);
         let max_input_bytes = head.size_bytes + MAX_BODY_BYTES + MAX_FRAMING_BYTES;
         loop {
-            if let Some(body_bytes) =
-                decoder.decode_input(Arc::make_mut(&mut self.input)).map_err(Termination::Reject)?
-            {
+            if let Some(body_bytes) = decoder.decode_input(self.input.get_bytes_mut()).map_err(Termination::Reject)? {
                 return Ok(body_bytes);
             }
             if let Some(error) = head.large_body_error.take_if(|_| self.input.len() >= UNCOUNTED_BUFFER_BYTES) {
@@ -355,7 +362,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
         growth.map_err(|error| Termination::Reject(error.account_for_retry(is_retry)))?;
         self.server.wait_for_large_step(self.input.len()).await;
         let result =
-            self.timer.run_until(deadline, self.stream.read_request_bytes(Arc::make_mut(&mut self.input))).await;
+            self.timer.run_until(deadline, pin!(self.stream.read_request_bytes(self.input.get_bytes_mut()))).await;
         match result {
             Some(Ok(1..)) => Ok(()),
             Some(_) => Err(Termination::Close),
@@ -368,7 +375,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
     }
 
     async fn close_stream(mut self, termination: Termination) {
-        self.input = Arc::default();
+        self.input = InputBuffer::Owned(Vec::new());
         let stream = &mut self.stream.inner;
         let close = async {
             let Termination::Reject(error) = termination else { return stream.shutdown().await };
@@ -380,7 +387,7 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, B, S> {
             }
             Ok(())
         };
-        if let Some(Err(error)) = self.timer.run_until(Instant::now() + LINGER_TIMEOUT, close).await {
+        if let Some(Err(error)) = self.timer.run_until(Instant::now() + LINGER_TIMEOUT, pin!(close)).await {
             tracing::debug!(%error, "closing an API connection failed");
         }
     }
@@ -401,7 +408,7 @@ async fn requeue_task() {
 
 async fn write_message<B>(
     stream: &mut (impl AsyncWrite + Unpin),
-    timer: &mut DeadlineTimer,
+    timer: &mut DeadlineTimer<'_>,
     server: &Server<B>,
     message: &[u8],
 ) -> Result<(), Termination> {
@@ -414,18 +421,24 @@ async fn write_message<B>(
         }
         stream.flush().await
     };
-    let result = timer.run_until(Instant::now() + server.config.transfer_timeout, write).await;
+    let result = timer.run_until(Instant::now() + server.config.transfer_timeout, pin!(write)).await;
     result.and_then(Result::ok).ok_or(Termination::Close)
 }
 
 /// Sets `disconnection` if the client closes the connection before it sends another byte. It never returns.
+///
+/// Its first poll must be in the same poll of the task as [`probe_stream`], which has registered the task's waker.
 async fn watch_stream(
     stream: &mut DatedStream<'_, impl AsyncRead + Unpin>,
     pipelined_byte: &mut Option<u8>,
     disconnection: &SetOnce<()>,
 ) {
     if pipelined_byte.is_none() {
-        *pipelined_byte = poll_fn(|context| stream.poll_pipelined_byte(context)).await.ok().flatten();
+        let mut is_first_poll = true;
+        let poll_byte = |context: &mut Context<'_>| {
+            if std::mem::take(&mut is_first_poll) { Poll::Pending } else { stream.poll_pipelined_byte(context) }
+        };
+        *pipelined_byte = poll_fn(poll_byte).await.ok().flatten();
         if pipelined_byte.is_none() {
             disconnection.set(()).ok();
         }

@@ -5,11 +5,11 @@
 
 use crate::connection::Reservation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::input::InputBuffer;
 use crate::message::{MAX_BODY_BYTES, Request};
 use crate::{Backend, Server};
 use flate2::bufread::GzDecoder;
 use std::io::Read;
-use std::sync::Arc;
 
 const MAGIC_NUMBER: [u8; 2] = [0x1f, 0x8b];
 
@@ -32,7 +32,7 @@ fn decompress_bytes(body: &[u8]) -> Result<Vec<u8>, String> {
 
 impl<B: Backend> Server<B> {
     /// Returns the decompressed body of `request`, and the reservation of its memory.
-    pub(crate) async fn decompress_body(&self, request: &Request<'_>) -> ApiResult<(Arc<Vec<u8>>, Reservation<'_>)> {
+    pub(crate) async fn decompress_body(&self, request: &Request<'_>) -> ApiResult<(InputBuffer, Reservation<'_>)> {
         let size_bytes = get_declared_bytes(request.body);
         if size_bytes > MAX_BODY_BYTES {
             let message = format!("the gzip body declares size_bytes={size_bytes}, above limit_bytes={MAX_BODY_BYTES}");
@@ -42,7 +42,7 @@ impl<B: Backend> Server<B> {
         reservation.grow_for_input(size_bytes, self.config.max_buffered_bytes)?;
         let work_bytes = size_bytes.max(request.body.len());
         match self.process_body_of_size(request, work_bytes, decompress_bytes).await {
-            Ok(body) => Ok((Arc::new(body), reservation)),
+            Ok(body) => Ok((body.into(), reservation)),
             Err(cause) => Err(ApiError::new(ErrorKind::Http(400), format!("the body is not valid gzip: {cause}"))),
         }
     }

@@ -14,7 +14,7 @@ use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::Request;
 use crate::{Backend, Operation, Server};
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, time::Duration};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -103,7 +103,7 @@ impl<B: Backend> Server<B> {
         if size_bytes < LARGE_BODY_BYTES {
             return process(request.body);
         }
-        let input = Arc::clone(request.input);
+        let input = request.input.share_bytes();
         let range = request.size_bytes - request.body.len()..request.size_bytes;
         Box::pin(async {
             let _guard = self.large_body.lock().await;
@@ -113,24 +113,17 @@ impl<B: Backend> Server<B> {
         .await
     }
 
-    /// Runs the future of `submit`, which writes `size_bytes` of `request`. If that request is large, the write first
+    /// Runs the future of `submit`, which writes `size_bytes` of a request of at least [`LARGE_STEP_BYTES`]. The write first
     /// waits for capacity, until at most [`WAIT_TIMEOUT`] after `received_at`. Only the backend can then refuse it.
-    pub(crate) async fn run_write<T>(
+    pub(crate) async fn run_large_write<T>(
         &self,
-        request: &Request<'_>,
         received_at: Instant,
         size_bytes: usize,
         submit: impl AsyncFnOnce() -> T,
     ) -> T {
-        if request.body.len() < LARGE_STEP_BYTES {
-            return submit().await;
-        }
-        Box::pin(async {
-            let acquire = self.config.write_capacity.acquire_many(size_bytes.min(WRITE_CAPACITY_BYTES) as u32);
-            let reservation = timeout_at(received_at + WAIT_TIMEOUT, acquire).await.ok().and_then(Result::ok);
-            run_with_reservation(reservation, WRITE_RESERVATION_TIMEOUT, submit()).await
-        })
-        .await
+        let acquire = self.config.write_capacity.acquire_many(size_bytes.min(WRITE_CAPACITY_BYTES) as u32);
+        let reservation = timeout_at(received_at + WAIT_TIMEOUT, acquire).await.ok().and_then(Result::ok);
+        run_with_reservation(reservation, WRITE_RESERVATION_TIMEOUT, submit()).await
     }
 
     /// Runs `read`, whose result has at most `max_size_bytes`. Beside few others, it reserves that size and starts at

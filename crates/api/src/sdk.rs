@@ -36,6 +36,9 @@ const SDK_PROFILES: [(&[u8], SdkProfile); 8] = [
 const RESENDING_JAVA_CLIENT: &str = "UrlConnection";
 
 impl SdkProfile {
+    /// That of a request without an invocation id, for which the gateway draws one.
+    pub const WITHOUT_IDS: Self = Self { has_unique_ids: true, numbering: Numbering::Exact };
+
     pub fn from_user_agent(user_agent: &[u8]) -> Self {
         if let Some(&(_, profile)) = SDK_PROFILES.iter().find(|(prefix, _)| user_agent.starts_with(prefix)) {
             return profile;

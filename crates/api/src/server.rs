@@ -4,10 +4,10 @@
 
 use crate::arrival::{ArrivalClock, ConnectionDates, PollClock};
 use crate::authentication::{Authorization, Verifier, check_local_origin, get_claimed_key_id};
-use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::input::InputBuffer;
 use crate::large_requests::WRITE_CAPACITY_BYTES;
-use crate::message::{JSON_CONTENT_TYPE, MAX_HEADER_COUNT, Request, ResponseBuffer};
+use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
 use crate::request_context::{RequestContext, RequestRecord};
 use crate::send_time::DeadlineStart;
@@ -15,7 +15,6 @@ use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{AuditLog, Backend, CredentialStore, Operation, OtherRequest, Permissions};
 use std::cell::{Cell, RefCell};
-use std::mem::MaybeUninit;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -182,11 +181,11 @@ impl<B: Backend> Server<B> {
                     Box::pin(async {
                         let (body, _reservation) = self.decompress_body(request).await?;
                         let request = request.replace_body(&body);
-                        execute_operation(self, operation, &request, &context, response.start_body()).await
+                        execute_operation(self, operation, &request, &context, response).await
                     })
                     .await
                 } else {
-                    execute_operation(self, operation, request, &context, response.start_body()).await
+                    execute_operation(self, operation, request, &context, response).await
                 };
                 table_id = context.table_id.get();
                 result
@@ -206,7 +205,7 @@ impl<B: Backend> Server<B> {
             Err(error) => {
                 let error = if operation.is_mutation() { request.account_for_other_requests(error) } else { error };
                 response.waits_for_original = error.is_ambiguous_call();
-                response.limit_capacity(UNCOUNTED_BUFFER_BYTES);
+                response.free_buffers();
                 self.write_error_with_id(&error, request_id, response);
                 Some(error.kind.get_name())
             }
@@ -275,9 +274,8 @@ impl<B: Backend> Server<B> {
 
     /// Returns whether `input` starts with the whole head of a request that has a known key id and a recent date.
     pub fn has_known_key(&self, input: Vec<u8>) -> bool {
-        let input = Arc::new(input);
-        let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
-        let request = Request::parse(&input, &mut headers, None).ok().flatten();
+        let input = InputBuffer::Owned(input);
+        let request = Request::parse(&input, None).ok().flatten();
         self.verifier.is_some() && request.is_some_and(|request| self.check_request_head(&request).is_ok())
     }
 
@@ -291,9 +289,15 @@ impl<B: Backend> Server<B> {
 
     async fn verify_signature(&self, request: &Request<'_>) -> ApiResult<Rc<Permissions>> {
         let permissions = if let Some(verifier) = &self.verifier {
-            let authorization = Authorization::from_request(request, SystemTime::now())?;
-            let body_digest = self.process_body(request, compute_digest).await;
-            verifier.borrow_mut().verify_request(request, authorization, body_digest)?
+            let now = SystemTime::now();
+            let permissions = verifier.borrow_mut().verify_with_cached_key(request, now);
+            if let Some(permissions) = permissions {
+                permissions
+            } else {
+                let authorization = Authorization::from_request(request, now)?;
+                let body_digest = self.process_body(request, compute_digest).await;
+                verifier.borrow_mut().verify_request(request, authorization, body_digest)?
+            }
         } else {
             self.default_permissions.clone()
         };

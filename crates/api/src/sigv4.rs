@@ -42,8 +42,8 @@ pub(crate) struct SignedRequest<'a, Headers> {
     pub body_digest: HexDigest,
 }
 
-impl<'a, Headers: Iterator<Item = (&'a str, &'a [u8])> + Clone> SignedRequest<'a, Headers> {
-    fn write_canonical_form(&self, output: &mut Vec<u8>) {
+impl<'a, Headers: Iterator<Item = (&'a [u8], &'a [u8])> + Clone> SignedRequest<'a, Headers> {
+    fn write_canonical_target(&self, output: &mut Vec<u8>) {
         let (path, query) = self.path_and_query.split_once('?').unwrap_or((self.path_and_query, ""));
         output.extend_from_slice(self.method.as_bytes());
         output.push(b'\n');
@@ -56,19 +56,27 @@ impl<'a, Headers: Iterator<Item = (&'a str, &'a [u8])> + Clone> SignedRequest<'a
             output.extend_from_slice(pairs.join("&").as_bytes());
         }
         output.push(b'\n');
+    }
+
+    fn write_canonical_form(&self, output: &mut Vec<u8>) {
+        if self.method == "POST" && self.path_and_query == "/" {
+            output.extend_from_slice(b"POST\n/\n\n");
+        } else {
+            self.write_canonical_target(output);
+        }
         for signed_name in self.signed_headers.split(|&byte| byte == b';') {
             output.extend_from_slice(signed_name);
             let mut separator = b':';
-            for (_, value) in self.headers.clone().filter(|(name, _)| name.as_bytes().eq_ignore_ascii_case(signed_name))
-            {
+            for (_, value) in self.headers.clone().filter(|(name, _)| name.eq_ignore_ascii_case(signed_name)) {
                 output.push(std::mem::replace(&mut separator, b','));
                 write_canonical_value(value, output);
             }
             output.push(b'\n');
         }
-        for part in [b"\n", self.signed_headers, b"\n", &self.body_digest] {
-            output.extend_from_slice(part);
-        }
+        output.push(b'\n');
+        output.extend_from_slice(self.signed_headers);
+        output.push(b'\n');
+        output.extend_from_slice(&self.body_digest);
     }
 }
 
@@ -105,7 +113,7 @@ impl SigningKey {
     /// Returns the signature as hexadecimal digits. `buffer` is overwritten.
     pub fn compute_signature<'a>(
         &self,
-        request: &SignedRequest<'a, impl Iterator<Item = (&'a str, &'a [u8])> + Clone>,
+        request: &SignedRequest<'a, impl Iterator<Item = (&'a [u8], &'a [u8])> + Clone>,
         buffer: &mut Vec<u8>,
     ) -> HexDigest {
         buffer.clear();
@@ -204,7 +212,7 @@ impl Signer {
         let request = SignedRequest {
             method,
             path_and_query,
-            headers: headers.map(|(name, value)| (name, value.as_bytes())),
+            headers: headers.map(|(name, value)| (name.as_bytes(), value.as_bytes())),
             signed_headers: self.signed_headers.as_bytes(),
             timestamp: self.timestamp.as_bytes(),
             body_digest: compute_digest(body),

@@ -18,6 +18,7 @@ pub const MAX_ITEM_BYTES: usize = 400 * 1024;
 pub const MAX_NESTING_LEVELS: usize = 32;
 pub(crate) const MAX_NAME_BYTES: usize = 65_535;
 pub(crate) const HEADER_BYTES: usize = 4;
+const MAX_PRELOADED_BYTES: usize = 4 << 10;
 
 /// A map of attributes, key attributes included. `parse_json` reads it from DynamoDB JSON; binary serde formats carry
 /// the encoded bytes.
@@ -87,6 +88,11 @@ impl Item {
     /// Iterates over the top-level attributes in name order.
     pub fn iterate_attributes(&self) -> impl Iterator<Item = (&str, Value<'_>)> {
         self.iterate_entries().map(|(name, value)| (std::str::from_utf8(name).unwrap_or_default(), Value(value)))
+    }
+
+    /// Starts to load the first kilobytes into the processor's cache. The processor itself anticipates the rest.
+    pub fn preload_bytes(&self) {
+        crate::preload_memory(&self.0[..self.0.len().min(MAX_PRELOADED_BYTES)]);
     }
 
     /// Appends the item as DynamoDB JSON.

@@ -128,9 +128,9 @@ impl<B: Backend> FeedClient for Call<'_, B> {
 impl<B: Backend> Call<'_, B> {
     /// Returns whether the request asks for a page that shows one point in time.
     pub fn is_snapshot_requested(&self) -> ApiResult<bool> {
-        match self.request.headers.iter().find(|header| header.name.eq_ignore_ascii_case(SNAPSHOT_HEADER)) {
-            Some(header) if header.value.eq_ignore_ascii_case(b"true") => Ok(true),
-            Some(header) if !header.value.eq_ignore_ascii_case(b"false") => {
+        match self.request.iterate_headers().find(|(name, _)| name.eq_ignore_ascii_case(SNAPSHOT_HEADER.as_bytes())) {
+            Some((_, value)) if value.eq_ignore_ascii_case(b"true") => Ok(true),
+            Some((_, value)) if !value.eq_ignore_ascii_case(b"false") => {
                 Err(ApiError::from_invalid_input("the header X-Coppice-Snapshot must be true or false"))
             }
             _ => Ok(false),

@@ -24,52 +24,55 @@ mod transaction;
 mod write;
 
 use crate::error::{ApiResult, ErrorKind};
-use crate::message::Request;
+use crate::message::{Request, ResponseBuffer};
 use crate::request_context::RequestContext;
-use crate::{Backend, Operation, Server};
+use crate::{Backend, Operation, Server, box_with_preload};
 use call::Call;
-use std::sync::Arc;
 use write::ActionType;
 
-/// Executes `request` and appends the response body to `output`.
+/// Executes `request` and writes the body of `response`.
 pub(crate) async fn execute_operation<B: Backend>(
     server: &Server<B>,
     operation: Operation,
     request: &Request<'_>,
     context: &RequestContext,
-    output: &mut Vec<u8>,
+    response: &mut ResponseBuffer,
 ) -> ApiResult {
-    let output_start = output.len();
-    match execute_call(Call::new(server, request, context), operation, output).await {
-        Err(error) if error.kind == ErrorKind::LegacyParameter => output.truncate(output_start),
+    match execute_call(&mut Call::new(server, request, context), operation, response).await {
+        Err(error) if error.kind == ErrorKind::LegacyParameter => {}
         result => return result,
     }
     Box::pin(async {
         let (body, error_mapping) = legacy::translate_request(operation, request.body)?;
-        let body = Arc::new(body);
+        let body = body.into();
         let request = request.replace_body(&body);
         let mut call = Call::new(server, &request, context);
         call.error_mapping = error_mapping;
-        execute_call(call, operation, output).await
+        execute_call(&mut call, operation, response).await
     })
     .await
 }
 
 /// Executes the request, and once more if it used a stale table.
-async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, output: &mut Vec<u8>) -> ApiResult {
-    let output_start = output.len();
+async fn execute_call<B: Backend>(
+    call: &mut Call<'_, B>,
+    operation: Operation,
+    response: &mut ResponseBuffer,
+) -> ApiResult {
     loop {
-        output.push(b'{');
         let result = match operation {
-            Operation::GetItem => call.get_item(output).await,
+            Operation::GetItem => call.get_item(response).await,
+            // The other futures are boxed, because every poll of every connection loads this one.
             Operation::PutItem | Operation::UpdateItem | Operation::DeleteItem => {
-                call.write_item(ActionType::from_operation(operation), output).await
+                box_with_preload(call.write_item(ActionType::from_operation(operation), response)).await
             }
-            // Boxed, because the size of this future is part of every connection and is moved for every request.
-            _ => Box::pin(execute_large_operation(&mut call, operation, output)).await,
+            Operation::TransactWriteItems => box_with_preload(call.write_transaction(response)).await,
+            _ => Box::pin(execute_large_operation(call, operation, response.start_object())).await,
         };
-        output.push(b'}');
-        let Err(mut error) = result else { return Ok(()) };
+        let Err(mut error) = result else {
+            response.finish_object();
+            return Ok(());
+        };
         call.name_backlogged_feed(&mut error);
         // A transaction's digest covers its keys, as the cached schema encodes them.
         let is_stale = matches!(
@@ -82,7 +85,6 @@ async fn execute_call<B: Backend>(mut call: Call<'_, B>, operation: Operation, o
         if !(is_stale && call.bypass_table_cache()) {
             return Err(Box::pin(call.account_for_earlier_tries(error)).await);
         }
-        output.truncate(output_start);
     }
 }
 
@@ -93,7 +95,6 @@ async fn execute_large_operation<B: Backend>(
     output: &mut Vec<u8>,
 ) -> ApiResult {
     let members = match operation {
-        Operation::TransactWriteItems => return call.write_transaction(output).await,
         Operation::TransactGetItems => return call.read_transaction(output).await,
         Operation::Query => return call.query_items(output).await,
         Operation::Scan => return call.scan_items(output).await,
@@ -116,8 +117,12 @@ async fn execute_large_operation<B: Backend>(
         Operation::DescribeContinuousBackups => call.describe_backups().await?,
         Operation::DescribeEndpoints => call.describe_endpoints()?,
         Operation::DescribeLimits => call.describe_limits()?,
-        Operation::GetItem | Operation::PutItem | Operation::UpdateItem | Operation::DeleteItem => {
-            unreachable!("operation={operation:?} is executed without boxing")
+        Operation::GetItem
+        | Operation::PutItem
+        | Operation::UpdateItem
+        | Operation::DeleteItem
+        | Operation::TransactWriteItems => {
+            unreachable!("operation={operation:?} starts its own response")
         }
     };
     for (name, value) in members.as_object().into_iter().flatten() {

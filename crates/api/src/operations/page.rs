@@ -240,6 +240,7 @@ async fn write_items(
             page.is_limit_reached = true;
             break;
         }
+        page.items.get(index + 1).inspect(|item| item.preload_bytes());
         if is_match(item) {
             write_match(begin_element(output), item);
             match_count += 1;

@@ -9,8 +9,10 @@ use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult};
 use crate::large_requests::ReadSample;
+use crate::message::ResponseBuffer;
 use coppicedb_model::{ExpressionNames, Item, Key, MAX_ITEM_BYTES, Projection, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResponse, MAX_TRANSACTION_BYTES, ReadItems};
+use futures_util::FutureExt;
 use serde::Deserialize;
 use smallvec::{SmallVec, smallvec};
 use std::time::Duration;
@@ -76,20 +78,25 @@ fn write_item_member(output: &mut Vec<u8>, item: Option<&Item>, projection: Opti
 
 impl<B: Backend> Call<'_, B> {
     /// Returns one entry for each key, as of one point in time.
-    pub async fn read_keys(&self, keys: SmallVec<[Key; 1]>) -> ApiResult<ReadItems> {
-        self.read_keys_until(keys, self.get_read_deadline()).await
+    pub fn read_keys(&self, keys: SmallVec<[Key; 1]>) -> impl Future<Output = ApiResult<ReadItems>> {
+        self.read_keys_until(keys, self.get_read_deadline())
     }
 
-    async fn read_keys_until(&self, keys: SmallVec<[Key; 1]>, deadline: Instant) -> ApiResult<ReadItems> {
+    /// The read is sent before the first poll, so that the future need not store `keys`.
+    fn read_keys_until(
+        &self,
+        keys: SmallVec<[Key; 1]>,
+        deadline: Instant,
+    ) -> impl Future<Output = ApiResult<ReadItems>> {
         let key_count = keys.len();
         let request = ClientRequest::Read(keys, self.request.get_try_number());
-        match self.server.backend.execute_until(request, deadline).await? {
+        self.server.backend.execute_until(request, deadline).map(move |result| match result? {
             ClientResponse::Items(items) if items.len() == key_count => Ok(items),
             ClientResponse::OversizedItems { size_bytes } => Err(ApiError::from_invalid_input(format!(
                 "total size_bytes of the items is at least {size_bytes}, and must be at most {MAX_TRANSACTION_BYTES}"
             ))),
             _ => Err(ApiError::from_unexpected_response()),
-        }
+        })
     }
 
     /// Runs `read`, which returns `key_count` items. If memory is scarce, that of `first_key` predicts their size.
@@ -111,19 +118,30 @@ impl<B: Backend> Call<'_, B> {
         self.server.run_multi_item_read(key_count * MAX_ITEM_BYTES, read_sample, read).await
     }
 
-    pub async fn get_item(&mut self, output: &mut Vec<u8>) -> ApiResult {
-        let input: GetItemInput<'_> = decode_input(self.request.body)?;
+    pub async fn get_item(&mut self, response: &mut ResponseBuffer) -> ApiResult {
+        let GetItemInput {
+            table_name,
+            key,
+            consistent_read,
+            projection_expression,
+            expression_attribute_names,
+            return_consumed_capacity,
+        } = decode_input(self.request.body)?;
         let mut memory = ExpressionMemory::new(self.server);
-        let projection = memory
-            .bind_projection(input.projection_expression.as_deref(), input.expression_attribute_names.as_ref())?;
-        let table = self.resolve_table(&input.table_name).await?;
-        let items = self.read_keys(smallvec![table.build_lookup_key(&input.key)?]).await?;
+        let projection =
+            memory.bind_projection(projection_expression.as_deref(), expression_attribute_names.as_ref())?;
+        let table = self.resolve_table(&table_name).await?;
+        let keys = smallvec![table.build_lookup_key(&key)?];
+        // The next request reuses the memory while it is in the processor's cache.
+        drop(key);
+        let items = self.read_keys(keys).await?;
         let item = items[0].as_ref();
-        let is_consistent = input.consistent_read == Some(true);
+        let is_consistent = consistent_read == Some(true);
         self.server.admit_response(get_item_size(item)).await?;
+        let output = response.start_object();
         write_item_member(output, item, projection.as_ref());
         self.record_usage(table.id, Usage::Read { size_bytes: get_item_size(item), is_consistent });
-        self.write_capacity(input.return_consumed_capacity, output);
+        self.write_capacity(return_consumed_capacity, output);
         Ok(())
     }
 
@@ -150,6 +168,7 @@ impl<B: Backend> Call<'_, B> {
         let first_key = Key::clone(&keys[0]);
         let key_count = keys.len();
         let items = self.run_multi_key_read(first_key, key_count, || self.read_keys(keys)).await?;
+        items.iter().flatten().for_each(Item::preload_bytes);
         let size_bytes = items.iter().flatten().map(Item::get_size_bytes).sum();
         require_range("total size_bytes of the items", size_bytes, 0..=MAX_TRANSACTION_BYTES)?;
         self.server.admit_response(size_bytes).await?;

@@ -13,6 +13,7 @@ use super::write::{ActionType, BoundWrite, WriteInput, get_payload_size};
 use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::message::ResponseBuffer;
 use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
 use coppicedb_protocol::{
     ClientError, ClientRequest, ClientResponse, ItemWrite, MAX_TRANSACTION_BYTES, TransactionResult,
@@ -140,7 +141,7 @@ impl KeyErrors {
 }
 
 impl<B: Backend> Call<'_, B> {
-    pub async fn write_transaction(&mut self, output: &mut Vec<u8>) -> ApiResult {
+    pub async fn write_transaction(&mut self, response: &mut ResponseBuffer) -> ApiResult {
         let input: TransactWriteItemsInput<'_> = decode_input(self.request.body)?;
         let token = input.client_request_token.as_deref();
         token.map_or(Ok(()), |token| require_length("ClientRequestToken", token, 1..=MAX_TOKEN_LENGTH))?;
@@ -164,14 +165,14 @@ impl<B: Backend> Call<'_, B> {
         self.plan_transaction_fence(&ledger_key, call);
         let mut memory = ExpressionMemory::new(self.server);
         let (writes, digest) =
-            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, &mut memory, output).await?;
+            self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, &mut memory).await?;
 
         let upload_duration = self.request.upload_duration;
         let transaction = WriteTransaction { ledger_key, digest, call, writes, upload_duration };
         let result = self.execute_write(self.request.body.len(), ClientRequest::Transaction(transaction)).await;
         match result.map_err(|error| convert_transaction_error(error, token))? {
             ClientResponse::Transaction(TransactionResult::Committed(_)) => {
-                self.write_capacity_list(input.return_consumed_capacity, output);
+                self.write_capacity_list(input.return_consumed_capacity, response.start_object());
                 Ok(())
             }
             ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
@@ -193,15 +194,14 @@ impl<B: Backend> Call<'_, B> {
         }
     }
 
-    /// Returns the writes and their digest, which is computed in the spare end of `buffer`.
+    /// Returns the writes and their digest.
     async fn build_actions(
         &mut self,
         actions: Vec<TransactWriteItem<'_>>,
         memory: &mut ExpressionMemory<'_>,
-        buffer: &mut Vec<u8>,
     ) -> ApiResult<(Vec<ItemWrite>, u128)> {
         let actions = actions.into_iter().map(|action| action.bind_action(memory)).collect::<ApiResult<Vec<_>>>()?;
-        let digest_start = buffer.len();
+        let mut buffer = Vec::with_capacity(UNCOUNTED_BUFFER_BYTES);
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
         let mut key_errors = KeyErrors::new(actions.len());
@@ -219,14 +219,11 @@ impl<B: Backend> Call<'_, B> {
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
             require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;
             self.record_usage(table.id, Usage::TransactionalWrite { size_bytes });
-            encode_action(&table.name, &write, buffer);
+            encode_action(&table.name, &write, &mut buffer);
             writes.push(write);
         }
         key_errors.into_result()?;
         require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
-        let digest = xxhash_rust::xxh3::xxh3_128(&buffer[digest_start..]);
-        buffer.truncate(digest_start);
-        buffer.shrink_to(UNCOUNTED_BUFFER_BYTES);
-        Ok((writes, digest))
+        Ok((writes, xxhash_rust::xxh3::xxh3_128(&buffer)))
     }
 }

@@ -7,6 +7,8 @@ use super::decoding::{
 use super::encoding::begin_member;
 use super::expression_memory::ExpressionMemory;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::LARGE_STEP_BYTES;
+use crate::message::ResponseBuffer;
 use crate::table_cache::Table;
 use crate::{Backend, Operation};
 use coppicedb_model::{
@@ -16,6 +18,7 @@ use coppicedb_protocol::{
     CallIdentity, ClientError, ClientRequest, ClientResponse, ClientResult, ItemWrite, ReturnedItems, WriteReceipt,
     WriteRejection,
 };
+use futures_util::{FutureExt, future::Either};
 use serde::Deserialize;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -196,54 +199,70 @@ fn classify_write_error(error: ApiError) -> ApiError {
 
 impl<B: Backend> Call<'_, B> {
     /// Executes a write, a transaction or a table operation that sends `size_bytes` of data, and withdraws it if its client disconnects.
-    pub async fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> ClientResult {
-        let deadline = self.get_deadline();
-        let disconnection = self.request.wait_for_disconnection();
-        let submit = async || {
-            // It can have waited for its table or for capacity. An earlier attempt can still have applied.
-            if self.request.is_disconnected() {
-                return Err(ClientError::Unknown("the client closed its connection before the write was sent".into()));
-            }
-            self.server.backend.execute_unless_withdrawn(write, deadline, disconnection).await
+    ///
+    /// A small write is sent before the first poll. An `async fn` would keep a copy of `write` at each level of the future.
+    pub fn execute_write(&self, size_bytes: usize, write: ClientRequest) -> impl Future<Output = ClientResult> {
+        let submission = if self.request.body.len() < LARGE_STEP_BYTES {
+            Either::Left(self.send_write(write))
+        } else {
+            let submit = async || self.send_write(write).await;
+            Either::Right(Box::pin(self.server.run_large_write(self.context.received_at, size_bytes, submit)))
         };
-        let result = self.server.run_write(self.request, self.context.received_at, size_bytes, submit).await;
-        // A 500 promises that no try can still apply. A client that closed only its sending half reads it, and a node that
-        // stops loses track of its tries.
-        let is_abandoned = self.request.is_disconnected() || self.server.is_shutting_down();
-        if matches!(result, Err(ClientError::Unknown(_))) && is_abandoned {
-            Box::pin(tokio::time::sleep_until(deadline)).await;
-        }
-        result
-    }
-
-    pub async fn submit_write(&self, write: ItemWrite, identity: CallIdentity) -> ApiResult<WriteReceipt> {
-        match self.execute_write(get_payload_size(&write), ClientRequest::Write(write, identity)).await? {
-            ClientResponse::Write(result) => {
-                let item = match &result {
-                    Ok(receipt) => receipt.old_item.as_ref().or(receipt.new_item.as_ref()),
-                    Err(rejection) => rejection.item.as_ref(),
-                };
-                // The write was executed, so it cannot be refused. A retry gets its recorded result.
-                let admission = self.server.admit_response(item.map_or(0, Item::get_size_bytes)).await;
-                admission.map_err(|error| ApiError::new(ErrorKind::Unknown, error.message))?;
-                result.map_err(create_rejection_error)
+        submission.then(move |result| async move {
+            // A 500 promises that no try can still apply. A client that closed only its sending half reads it, and a node
+            // that stops loses track of its tries.
+            let is_abandoned = self.request.is_disconnected() || self.server.is_shutting_down();
+            if matches!(result, Err(ClientError::Unknown(_))) && is_abandoned {
+                Box::pin(tokio::time::sleep_until(self.get_deadline())).await;
             }
-            _ => Err(ApiError::from_unexpected_response()),
-        }
+            result
+        })
     }
 
-    pub async fn write_item(&mut self, action_type: ActionType, output: &mut Vec<u8>) -> ApiResult {
-        let mut input: WriteInput<'_> = decode_input(self.request.body)?;
-        let capacity_mode = input.return_consumed_capacity;
+    fn send_write(&self, write: ClientRequest) -> impl Future<Output = ClientResult> {
+        // It can have waited for its table or for capacity. An earlier attempt can still have applied.
+        if self.request.is_disconnected() {
+            let error = ClientError::Unknown("the client closed its connection before the write was sent".into());
+            return Either::Right(std::future::ready(Err(error)));
+        }
+        let disconnection = self.request.wait_for_disconnection();
+        Either::Left(self.server.backend.execute_unless_withdrawn(write, self.get_deadline(), disconnection))
+    }
+
+    pub fn submit_write(
+        &self,
+        write: ItemWrite,
+        identity: CallIdentity,
+    ) -> impl Future<Output = ApiResult<WriteReceipt>> {
+        let execution = self.execute_write(get_payload_size(&write), ClientRequest::Write(write, identity));
+        execution.then(move |result| async move {
+            let ClientResponse::Write(result) = result? else { return Err(ApiError::from_unexpected_response()) };
+            let item = match &result {
+                Ok(receipt) => receipt.old_item.as_ref().or(receipt.new_item.as_ref()),
+                Err(rejection) => rejection.item.as_ref(),
+            };
+            // The write was executed, so it cannot be refused. A retry gets its recorded result.
+            let admission = self.server.admit_response(item.map_or(0, Item::get_size_bytes)).await;
+            admission.map_err(|error| ApiError::new(ErrorKind::Unknown, error.message))?;
+            result.map_err(create_rejection_error)
+        })
+    }
+
+    pub async fn write_item(&mut self, action_type: ActionType, response: &mut ResponseBuffer) -> ApiResult {
         let mut memory = ExpressionMemory::new(self.server);
-        let write = input.bind_action(action_type, &mut memory)?;
-        let table = self.resolve_written_table(&input.table_name, None).await?;
+        // The input is dropped while its memory is in the processor's cache.
+        let (write, table_name, capacity_mode) = {
+            let mut input: WriteInput<'_> = decode_input(self.request.body)?;
+            (input.bind_action(action_type, &mut memory)?, input.table_name, input.return_consumed_capacity)
+        };
+        let table = self.resolve_written_table(&table_name, None).await?;
         let write = write.into_item_write(&table)?;
         let result = self.submit_write(write, self.compute_identity()).await.map_err(classify_write_error);
         let (attributes, size_bytes) = match result {
             Ok(receipt) => (receipt.old_item.or(receipt.new_item), receipt.size_bytes as usize),
             Err(error) => self.error_mapping.map_error(error).map(|()| (None, 0))?,
         };
+        let output = response.start_object();
         if let Some(attributes) = attributes {
             attributes.write_json(begin_member(output, "Attributes"));
         }

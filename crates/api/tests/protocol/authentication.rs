@@ -152,6 +152,19 @@ fn test_invalid_signatures_are_refused_before_execution() {
 }
 
 #[test]
+fn test_cached_key_without_a_signed_target_accepts_no_operation() {
+    run_test(async {
+        let (fixture, ..) = start_server();
+        let request = encode_signed(create_signer("KEY", "secret"), "POST", "/", &[HOST], SystemTime::now());
+        // A request for another path needs no target, and fills the cache.
+        let other_request = encode_signed(create_signer("KEY", "secret"), "GET", "/a", &[HOST], SystemTime::now());
+        assert_eq!(fixture.send_request(other_request).await.status, 200);
+        let request = request.replace("X-Amz-Date", "x-amz-target: DynamoDB_20120810.ListTables\r\nX-Amz-Date");
+        fixture.send_request(request).await.assert_error("IncompleteSignatureException", "x-amz-target");
+    });
+}
+
+#[test]
 fn test_reload_revokes_a_cached_key() {
     run_test(async {
         let (fixture, file, store) = start_server();

@@ -1,7 +1,7 @@
 //! Requests and responses that take far more memory than their bodies or their stored items.
 
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, encode_request, merge_objects, run_test};
-use coppicedb_api::ServerConfig;
+use coppicedb_api::{ConnectionDates, DatedStream, ServerConfig};
 use coppicedb_protocol::ClientRequest;
 use futures_util::future::join_all;
 use serde_json::{Value, json};
@@ -185,5 +185,16 @@ fn test_large_uploads_finish_although_many_more_keep_starting() {
         };
         let success_count = join_all((0..3_000).map(upload)).await.into_iter().filter(|is_served| *is_served).count();
         assert!(success_count >= 50, "success_count={success_count}");
+    });
+}
+
+/// Every poll of a connection loads its whole future into the processor's cache.
+#[test]
+fn test_future_of_a_connection_stays_small() {
+    run_test(async {
+        let fixture = Fixture::new(ServerConfig::new(None));
+        let clock = fixture.0.create_arrival_clock(ConnectionDates::new(Instant::now()));
+        let future = fixture.0.serve_connection(DatedStream::new(tokio::io::duplex(1).0, clock, |_| false));
+        assert!(size_of_val(&future) <= 3_000, "size_bytes={}", size_of_val(&future));
     });
 }

@@ -10,11 +10,11 @@ use super::unauthenticated::{
     serve_until_eviction,
 };
 use crate::process::get_open_file_limit;
-use coppicedb_api::{ConnectionDates, DatedStream, Server, ServerConfig};
+use coppicedb_api::{ConnectionDates, DatedStream, Server, ServerConfig, box_with_preload};
 use coppicedb_protocol::{NodeId, REQUEST_TIMEOUT};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::{Arc, atomic::Ordering};
-use std::{io, rc::Rc, time::Duration};
+use std::{io, pin::pin, rc::Rc, time::Duration};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_local};
@@ -51,6 +51,12 @@ impl From<DatedStream<'_, Box<TlsStream<RecordSocket>>>> for ClientStream {
         let (stream, dates) = stream.into_parts();
         Self::Tls(stream, dates)
     }
+}
+
+/// A stream whose requests the calling thread can serve.
+enum PreparedStream<'a> {
+    Plain(DatedStream<'a, TcpStream>),
+    Tls(DatedStream<'a, Box<TlsStream<RecordSocket>>>),
 }
 
 /// A connection on its way to a thread.
@@ -105,8 +111,9 @@ impl ApiThread {
             {
                 let server = Rc::clone(&server);
                 let tls_acceptor = self.tls_acceptor.clone();
-                spawn_local(async move {
-                    let result = serve_until_eviction(tickets, serve_stream(&server, stream, tls_acceptor)).await;
+                let stream = Box::new(stream);
+                spawn_local(box_with_preload(async move {
+                    let result = serve_until_eviction(tickets, pin!(serve_stream(&server, stream, tls_acceptor))).await;
                     let thread = server.get_backend().get_thread_state();
                     thread.connection_count.fetch_sub(1, Ordering::Relaxed);
                     match result {
@@ -123,7 +130,7 @@ impl ApiThread {
                         }
                         Some((Err(error), _)) => tracing::debug!(%error, "cannot set up an API connection"),
                     }
-                });
+                }));
             }
             server.begin_shutdown();
         });
@@ -134,15 +141,32 @@ impl ApiThread {
 /// Returns the stream if it is released for another thread.
 async fn serve_stream(
     server: &Server<NodeBackend>,
-    stream: ClientStream,
+    stream: Box<ClientStream>,
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<Option<ClientStream>> {
-    let date_plain_stream = |socket, clock| DatedStream::new(socket, clock, |_| false);
+    let is_new = matches!(*stream, ClientStream::Accepted(..));
+    // The future and both streams are boxed, because every poll of the connection loads the whole enclosing future.
+    let stream = Box::new(Box::pin(prepare_stream(server, *stream, tls_acceptor)).await?);
+    Ok(match *stream {
+        None => None,
+        Some(PreparedStream::Plain(stream)) if is_new => server.serve_connection(stream).await.map(Into::into),
+        Some(PreparedStream::Plain(stream)) => server.resume_connection(stream).await.map(Into::into),
+        Some(PreparedStream::Tls(stream)) if is_new => server.serve_connection(stream).await.map(Into::into),
+        Some(PreparedStream::Tls(stream)) => server.resume_connection(stream).await.map(Into::into),
+    })
+}
+
+/// Registers `stream` with this thread, and admits it if it is new. Returns `None` if the server shuts down meanwhile.
+async fn prepare_stream(
+    server: &Server<NodeBackend>,
+    stream: ClientStream,
+    tls_acceptor: Option<TlsAcceptor>,
+) -> io::Result<Option<PreparedStream<'_>>> {
+    let date_plain_stream = |socket, clock| PreparedStream::Plain(DatedStream::new(socket, clock, |_| false));
     let date_tls_stream = |stream: Box<TlsStream<RecordSocket>>, clock| {
-        DatedStream::new(stream, clock, |stream| stream.get_ref().0.has_partial_record())
+        PreparedStream::Tls(DatedStream::new(stream, clock, |stream| stream.get_ref().0.has_partial_record()))
     };
-    // The futures are boxed, so that a connection's task holds only one of them.
-    Ok(match stream {
+    Ok(Some(match stream {
         ClientStream::Accepted(socket, buffered_connections) => {
             socket.set_nodelay(true)?;
             let socket = TcpStream::from_std(socket)?;
@@ -159,25 +183,21 @@ async fn serve_stream(
                 result = wait_for_input => result?,
                 () = server.wait_for_shutdown() => return Ok(None),
             }
-            let Some(acceptor) = tls_acceptor else {
-                return Ok(Box::pin(server.serve_connection(date_plain_stream(socket, clock))).await.map(Into::into));
-            };
+            let Some(acceptor) = tls_acceptor else { return Ok(Some(date_plain_stream(socket, clock))) };
             clock.record_output();
             let handshake = clock.wait_for_input(Box::pin(acceptor.accept(RecordSocket::new(socket))));
             let stream = Box::new(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??);
-            Box::pin(server.serve_connection(date_tls_stream(stream, clock))).await.map(Into::into)
+            date_tls_stream(stream, clock)
         }
         ClientStream::Plain(mut socket, dates) => {
             adopt_socket(&mut socket)?;
-            let stream = date_plain_stream(socket, server.create_arrival_clock(dates));
-            Box::pin(server.resume_connection(stream)).await.map(Into::into)
+            date_plain_stream(socket, server.create_arrival_clock(dates))
         }
         ClientStream::Tls(mut stream, dates) => {
             adopt_socket(&mut stream.get_mut().0.socket)?;
-            let stream = date_tls_stream(stream, server.create_arrival_clock(dates));
-            Box::pin(server.resume_connection(stream)).await.map(Into::into)
+            date_tls_stream(stream, server.create_arrival_clock(dates))
         }
-    })
+    }))
 }
 
 /// Returns the start of the input that has arrived, without consuming it.

@@ -1,18 +1,19 @@
 //! A shard as one API thread sees it: requests go to the shard's thread in batches, and responses return in batches.
 
 use super::backup::BackupHost;
+use super::replies::{PendingReply, Replies};
 use super::routes;
 use super::shared::{ApiThreadState, CoreInput, RequestToken, ShardState, SharedState};
 use coppicedb_api::{Backend, BackupState, OtherRequest, OtherResponse, RequestRecord, TableStatistics};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientError, ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
-use slab::Slab;
+use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, MonotonicTime, NodeId};
+use futures_util::future::{Either, select};
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, atomic::Ordering};
 use std::task::{Poll, Waker};
-use std::{future::poll_fn, time::Duration};
-use tokio::{sync::oneshot, time::Instant};
+use std::{future::poll_fn, pin::pin, time::Duration};
+use tokio::time::Instant;
 
 /// A batch is sent when it has this many requests, or else when the thread has no other connection to serve.
 const MAX_BATCH_REQUEST_COUNT: usize = 4;
@@ -28,7 +29,7 @@ pub struct NodeBackend {
     unsent_requests: RefCell<Vec<CoreInput>>,
     /// Wakes [`Self::exchange_batches`].
     exchange_waker: Cell<Option<Waker>>,
-    replies: RefCell<Slab<oneshot::Sender<ClientResult>>>,
+    replies: Replies,
 }
 
 impl NodeBackend {
@@ -40,7 +41,7 @@ impl NodeBackend {
             thread_index,
             unsent_requests: RefCell::default(),
             exchange_waker: Cell::new(None),
-            replies: RefCell::default(),
+            replies: Replies::default(),
         }
     }
 
@@ -69,15 +70,25 @@ impl NodeBackend {
             self.exchange_waker.set(Some(context.waker().clone()));
             self.get_thread_state().responses.receive_batch(&mut responses, Some(context.waker()));
             if !responses.is_empty() {
-                let mut replies = self.replies.borrow_mut();
+                responses
+                    .iter()
+                    .for_each(|(token, result)| self.replies.preload_delivery(token.get_slot_index(), result));
                 for (token, result) in responses.drain(..) {
-                    replies.remove(token.get_slot_index()).send(result).ok();
+                    self.replies.deliver_result(token.get_slot_index(), result);
                 }
                 context.waker().wake_by_ref();
             }
             Poll::Pending
         })
         .await
+    }
+
+    fn submit_request(&self, request: ClientRequest, deadline: Instant) -> PendingReply<'_> {
+        let time_since_start = deadline.into_std().saturating_duration_since(self.shared.get_start_time());
+        let reply = self.replies.register_request();
+        let token = RequestToken::new(self.thread_index, reply.get_slot_index());
+        self.send_input(CoreInput::Request { token, request, deadline: MonotonicTime::default() + time_since_start });
+        reply
     }
 
     fn send_input(&self, input: CoreInput) {
@@ -106,7 +117,7 @@ impl Backend for NodeBackend {
     }
 
     fn execute_until(&self, request: ClientRequest, deadline: Instant) -> impl Future<Output = ClientResult> {
-        self.execute_unless_withdrawn(request, deadline, std::future::pending())
+        self.submit_request(request, deadline)
     }
 
     fn execute_unless_withdrawn(
@@ -115,21 +126,13 @@ impl Backend for NodeBackend {
         deadline: Instant,
         withdrawal: impl Future<Output = ()>,
     ) -> impl Future<Output = ClientResult> {
-        let time_since_start = deadline.into_std().saturating_duration_since(self.shared.get_start_time());
-        let (sender, mut receiver) = oneshot::channel();
-        let token = RequestToken::new(self.thread_index, self.replies.borrow_mut().insert(sender));
-        self.send_input(CoreInput::Request { token, request, deadline: MonotonicTime::default() + time_since_start });
+        let mut reply = self.submit_request(request, deadline);
         async move {
-            // The reply comes first, whatever the task's budget, because after it the token can belong to another request.
-            let reply = tokio::select! {
-                biased;
-                reply = tokio::task::unconstrained(&mut receiver) => reply,
-                () = withdrawal => {
-                    self.send_input(CoreInput::Withdraw(token));
-                    receiver.await
-                }
-            };
-            reply.unwrap_or(Err(ClientError::Unknown("the node is stopping".into())))
+            if let Either::Left((result, _)) = select(&mut reply, pin!(withdrawal)).await {
+                return result;
+            }
+            self.send_input(CoreInput::Withdraw(RequestToken::new(self.thread_index, reply.get_slot_index())));
+            reply.await
         }
     }
 

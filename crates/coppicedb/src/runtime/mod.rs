@@ -34,6 +34,7 @@ mod memory;
 mod metrics;
 mod passed_time;
 mod previous_address;
+mod replies;
 mod request_counts;
 mod resume_tokens;
 mod routes;

@@ -24,7 +24,8 @@ const MIN_BUFFER_LIFETIME: Duration = Duration::from_secs(10);
 const ADDRESS_CLASS_COUNT: usize = 32;
 
 tokio::task_local! {
-    static TASK_TICKETS: RefCell<Vec<Ticket>>;
+    /// `None` once the connection has sent a valid signature. Later polls of its task do not set the variable.
+    static TASK_TICKETS: RefCell<Option<Vec<Ticket>>>;
 }
 
 /// One connection's share of one limit.
@@ -73,23 +74,30 @@ impl UnauthenticatedConnections {
 
 /// Runs the `future` that serves a connection, and returns its output with the tickets that it still holds. Returns
 /// `None` if the connection is evicted first.
-pub async fn serve_until_eviction<T>(
-    tickets: Vec<Ticket>,
-    future: impl Future<Output = T>,
-) -> Option<(T, Vec<Ticket>)> {
-    let eviction = poll_fn(|context| {
-        let is_evicted = |ticket: &mut Ticket| Pin::new(&mut ticket.eviction).poll(context).is_ready();
-        let is_evicted = TASK_TICKETS.with(|tickets| tickets.borrow_mut().iter_mut().any(is_evicted));
-        if is_evicted { Poll::Ready(()) } else { Poll::Pending }
-    });
-    let serve_connection = async {
-        tokio::select! {
-            biased;
-            output = future => Some((output, TASK_TICKETS.with(RefCell::take))),
-            () = eviction => None,
+pub fn serve_until_eviction<T>(
+    mut tickets: Vec<Ticket>,
+    mut future: impl Future<Output = T> + Unpin,
+) -> impl Future<Output = Option<(T, Vec<Ticket>)>> {
+    let mut is_authenticated = false;
+    poll_fn(move |context| {
+        let result;
+        if is_authenticated {
+            result = Pin::new(&mut future).poll(context);
+        } else {
+            let remaining_tickets;
+            (result, remaining_tickets) = TASK_TICKETS
+                .sync_scope(RefCell::new(Some(std::mem::take(&mut tickets))), || {
+                    (Pin::new(&mut future).poll(context), TASK_TICKETS.with(RefCell::take))
+                });
+            is_authenticated = remaining_tickets.is_none();
+            tickets = remaining_tickets.unwrap_or_default();
         }
-    };
-    TASK_TICKETS.scope(RefCell::new(tickets), serve_connection).await
+        if let Poll::Ready(output) = result {
+            return Poll::Ready(Some((output, std::mem::take(&mut tickets))));
+        }
+        let is_evicted = |ticket: &mut Ticket| Pin::new(&mut ticket.eviction).poll(context).is_ready();
+        if tickets.iter_mut().any(is_evicted) { Poll::Ready(None) } else { Poll::Pending }
+    })
 }
 
 /// The tickets for buffers.
@@ -129,7 +137,7 @@ impl BufferTickets {
     /// Waits in turn for a ticket, for the connection of the calling task, which comes from `address`.
     pub async fn acquire_ticket(&self, address: IpAddr, has_known_key: bool) {
         let ticket = self.issue_ticket(address, has_known_key).await;
-        TASK_TICKETS.with(|tickets| tickets.borrow_mut().push(ticket));
+        TASK_TICKETS.with(|tickets| tickets.borrow_mut().get_or_insert_default().push(ticket));
     }
 }
 
@@ -149,10 +157,13 @@ mod tests {
         let tickets = Arc::new(BufferTickets::new(256));
         for _ in 0..1_000 {
             let tickets = Arc::clone(&tickets);
-            tokio::spawn(serve_until_eviction(Vec::new(), async move {
-                tickets.acquire_ticket(FLOOD_ADDRESS.into(), false).await;
-                std::future::pending::<()>().await
-            }));
+            tokio::spawn(serve_until_eviction(
+                Vec::new(),
+                Box::pin(async move {
+                    tickets.acquire_ticket(FLOOD_ADDRESS.into(), false).await;
+                    std::future::pending::<()>().await
+                }),
+            ));
         }
         tokio::time::sleep(Duration::from_millis(1)).await;
         let started_at = Instant::now();
