@@ -1,24 +1,43 @@
-"""Limits the packet rate of one node of nine, and runs a closed loop of `purlane` through all of them.
+"""Limits the link of one node during a run of `purlane`, and compares the seconds before with those from 10 s after.
 
 Run it as `unshare --net saturated_link.py`, as root. The last node gets a network namespace of its own, behind a link
-on which every packet takes the same time. Each load runs on the same cluster, one after the other.
+with a deep queue. Latencies are the median and the worst of the seconds' p99.
 """
 
 import argparse
+import json
 import subprocess
 import sys
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from statistics import mean, median
 
-from cluster import Cluster, Topology, create_parser, pin_command, start_cluster
+from cluster import (
+    Cluster,
+    Summary,
+    Topology,
+    create_parser,
+    pin_command,
+    print_timeline,
+    select_seconds,
+    sleep_until,
+    start_cluster,
+)
 from node_process import PEER_PORT_OFFSET, wait_until
 
-NODE_COUNT = 9
+BASELINE_SECONDS = 8
+DETECTION_SECONDS = 10
 OUTER_HOST = "10.77.0.1"
 INNER_HOST = "10.77.0.2"
 PACKET_BYTES = 60_000
-LOADS = {"rotation": "", "skip busy": "--skip-busy-endpoints"}
+CLIENT_KINDS = {
+    "all": "every node in rotation",
+    "skip-busy": "every node that is not busy",
+    "others": "the nodes without a limit",
+    "limited": "only the limited node",
+}
 
 
 def run_command(command: str, prefix: list[str] | None = None) -> str:
@@ -42,14 +61,17 @@ def create_namespace() -> Iterator[list[str]]:
         yield prefix
 
 
-def limit_packet_rate(prefix: list[str], packet_rate: int) -> None:
-    limits = f"rate {packet_rate * PACKET_BYTES}bps mpu {PACKET_BYTES} burst {8 * PACKET_BYTES} limit 100m"
+def limit_link(prefix: list[str], options: argparse.Namespace) -> None:
+    """A limit on packets gives each the same size."""
+    rate = f"{options.byte_rate}bps" if options.byte_rate else f"{options.packet_rate * PACKET_BYTES}bps"
+    sizes = f"burst {2 * PACKET_BYTES}" if options.byte_rate else f"mpu {PACKET_BYTES} burst {8 * PACKET_BYTES}"
     for side in [None, prefix]:
-        run_command(f"tc qdisc replace dev link0 root tbf {limits}", side)
+        run_command(f"tc qdisc replace dev link0 root tbf rate {rate} {sizes} limit 100m", side)
 
 
 def start_nodes(cluster: Cluster, options: argparse.Namespace, prefix: list[str]) -> None:
-    addresses = [(OUTER_HOST, options.port + index) for index in range(NODE_COUNT - 1)] + [(INNER_HOST, options.port)]
+    addresses = [(OUTER_HOST, options.port + index) for index in range(options.node_count - 1)]
+    addresses.append((INNER_HOST, options.port))
     for host, port in addresses:
         flags = {
             "--listen": f"{host}:{port}",
@@ -63,31 +85,58 @@ def start_nodes(cluster: Cluster, options: argparse.Namespace, prefix: list[str]
     cluster.bootstrap_cluster()
 
 
-def measure_load(cluster: Cluster, options: argparse.Namespace, flags: str) -> str:
-    schedule = f"--concurrency={options.concurrency} --warmup={options.warmup} --duration={options.duration}"
-    summary = cluster.run_bench(f"purlane {schedule} {flags}")
-    (step,) = summary["steps"]
-    latencies = "/".join(f"{step['classes']['get_item'][key]:.0f}" for key in ["p50_ms", "p99_ms"])
-    leader_count = cluster.nodes[-1].read_metric("led_groups")
-    fields = f"failed={step['failed_call_count']} get_item_ms={latencies} slow_node_leads={leader_count:.0f}"
-    return f"{step['item_writes_per_second']:.0f}/s {fields} verified={summary['verified']}"
+def summarize_seconds(seconds: list[Summary]) -> Summary:
+    latencies = [second["p99_ms"] for second in seconds]
+    return {
+        "requests_per_second": round(mean(second["answered_count"] for second in seconds)),
+        "p99_ms": [round(median(latencies), 1), round(max(latencies), 1)],
+    }
+
+
+def measure_load(cluster: Cluster, options: argparse.Namespace, prefix: list[str]) -> Summary:
+    selections = {"others": slice(-1), "limited": slice(-1, None)}
+    cluster.endpoints[:] = cluster.endpoints[selections.get(options.clients, slice(None))]
+    start_time = int(time.time()) + 3
+    limit_time = start_time + 1 + BASELINE_SECONDS
+    end_time = limit_time + options.duration
+    load = f"--rate={options.rate}" if options.rate else f"--concurrency={options.concurrency}"
+    flags = "--skip-busy-endpoints" if options.clients == "skip-busy" else ""
+    bench = cluster.start_bench(f"purlane {load} {flags} --duration={end_time - start_time} --start-at={start_time}")
+    sleep_until(limit_time)
+    limit_link(prefix, options)
+    sleep_until(end_time)
+    for side in [None, prefix]:
+        run_command("tc qdisc delete dev link0 root", side)
+    summary = cluster.finish_bench(bench)
+    if options.timeline:
+        print_timeline(summary, limit_time)
+    return {
+        "before": summarize_seconds(select_seconds(summary, start_time + 1, limit_time)),
+        "after": summarize_seconds(select_seconds(summary, limit_time + DETECTION_SECONDS, end_time)),
+        "failed_calls": summary["failed_call_count"] + summary["dropped_count"],
+        "degradations": [int(node.read_metric("degradations_total")) for node in cluster.nodes],
+        "limited_node_leads": int(cluster.nodes[-1].read_metric("led_groups")),
+        "verified": summary["verified"],
+    }
 
 
 def run_measurement() -> None:
     parser = create_parser(__doc__, memory_mib=512)
+    parser.add_argument("--node-count", type=int, default=9, help="nodes, the limited one included")
     parser.add_argument("--packet-rate", type=int, default=1000, help="packets/s of the slow link, each way")
+    parser.add_argument("--byte-rate", type=int, help="bytes/s of the slow link, instead of --packet-rate")
     parser.add_argument("--threads", type=int, default=1, help="--threads of each node")
+    parser.add_argument("--clients", choices=CLIENT_KINDS, default="all", help=f"their endpoints: {CLIENT_KINDS}")
     parser.add_argument("--concurrency", type=int, default=512, help="clients of the closed loop")
-    parser.add_argument("--warmup", type=int, default=10, help="seconds before each measurement")
-    parser.add_argument("--duration", type=int, default=10, help="seconds of each measurement")
+    parser.add_argument("--rate", type=int, help="requests/s of an open loop, instead of --concurrency")
+    parser.add_argument("--duration", type=int, default=25, help="seconds of load with the limit")
+    parser.add_argument("--timeline", action="store_true", help="print every second")
     options = parser.parse_args()
     with create_namespace() as prefix, start_cluster(options, topology=Topology(node_count=0)) as cluster:
         start_nodes(cluster, options, prefix)
-        cluster.run_bench("purlane --players=500 --phases=create,fill")
-        print(f"no limit: {measure_load(cluster, options, '')}", flush=True)
-        limit_packet_rate(prefix, options.packet_rate)
-        for name, flags in LOADS.items():
-            print(f"{name}: {measure_load(cluster, options, flags)}", flush=True)
+        # The table spreads over the nodes during this run.
+        cluster.run_bench("purlane --players=500 --concurrency=128 --duration=8")
+        print(json.dumps(measure_load(cluster, options, prefix)), flush=True)
 
 
 if __name__ == "__main__":

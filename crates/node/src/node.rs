@@ -245,7 +245,8 @@ impl Node {
         self.slowness.meter.observe_store_stall(self.host.get_store_stall_duration());
         self.process_inputs();
         self.observe_foreground(timer_lateness);
-        if self.slowness.advance_window(self.now) {
+        let is_deposed = self.slowness.observe_depositions(self.host.get_statistics().repeated_deposition_count);
+        if self.slowness.advance_window(self.now) || is_deposed {
             self.publish_degradation();
         }
         self.peers.network.check_links();

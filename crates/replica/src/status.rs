@@ -70,6 +70,8 @@ pub struct ReplicaStatistics {
     pub won_election_count: u64,
     /// Leader transfers that they started.
     pub transfer_count: u64,
+    /// Leaderships that they lost without a transfer, and had won since another such loss a short time before.
+    pub repeated_deposition_count: u64,
     /// Bytes of the snapshots that they sent.
     pub sent_snapshot_bytes: u64,
     /// Snapshots that this node installed.

@@ -46,6 +46,11 @@ fn test_nodes_with_slow_disks_hand_off_their_leaderships() {
 }
 
 #[test]
+fn test_nodes_with_saturated_links_hand_off_their_leaderships() {
+    assert_leaderships_leave("saturated-links");
+}
+
+#[test]
 fn test_overloaded_or_uniformly_slow_cluster_keeps_its_leaders() {
     let counters = run_disturbances("long-round-trip,severe-overload");
     assert_eq!(counters["node degraded"], 0);

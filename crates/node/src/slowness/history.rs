@@ -10,6 +10,8 @@ const SUSTAINED_WINDOW_COUNT: usize = 4;
 const TAIL_WINDOW_COUNT: usize = 2;
 const PERSISTENCE_PERIOD_WINDOW_COUNT: usize = 12;
 const PERSISTENT_WINDOW_COUNT: usize = 11;
+/// The least delay of a window is high only if a queue has lasted throughout it, so fewer windows are evidence.
+const STANDING_WINDOW_COUNT: usize = 3;
 const HISTORY_WINDOW_COUNT: usize = 64;
 const OCCASIONAL_WINDOW_COUNT: usize = 2;
 
@@ -49,6 +51,11 @@ impl DelayHistory {
             occasional: self.find_reached_delay(OCCASIONAL_WINDOW_COUNT, HISTORY_WINDOW_COUNT),
             persistent: self.find_reached_delay(PERSISTENT_WINDOW_COUNT, PERSISTENCE_PERIOD_WINDOW_COUNT),
         }
+    }
+
+    /// Returns the delay that each of the latest few windows has reached.
+    pub fn find_standing_delay(&self) -> Duration {
+        self.find_reached_delay(STANDING_WINDOW_COUNT, STANDING_WINDOW_COUNT)
     }
 
     /// Returns the highest delay that `reached_count` of the last `window_count` windows have reached.

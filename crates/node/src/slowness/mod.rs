@@ -63,6 +63,9 @@ struct Peer {
     remaining_windows: u32,
     round_trips: MeanDuration,
     round_trip_history: DelayHistory,
+    /// Of the current window.
+    least_round_trip: Option<Duration>,
+    least_round_trip_history: DelayHistory,
     sample: NodeSample,
     is_degraded: bool,
     received_verdict: Option<Degradation>,
@@ -77,12 +80,16 @@ pub(crate) struct SlownessMonitor {
     window_started_at: MonotonicTime,
     measurements: Measurements,
     peers: FxHashMap<NodeId, Peer>,
+    /// The shortest round trip so far to each node that is or was a peer.
+    idle_round_trips: FxHashMap<NodeId, Duration>,
     degradation: Option<Degradation>,
     degradation_count: u64,
     /// The windows since enough peers last found this node slow.
     healthy_windows: u32,
     recovery_windows: u32,
     storage_behind_since: Option<MonotonicTime>,
+    /// See [`coppicedb_replica::ReplicaStatistics::repeated_deposition_count`].
+    deposition_count: u64,
 }
 
 impl SlownessMonitor {
@@ -94,11 +101,13 @@ impl SlownessMonitor {
             window_started_at: now,
             measurements: Measurements::default(),
             peers: FxHashMap::default(),
+            idle_round_trips: FxHashMap::default(),
             degradation: None,
             degradation_count: 0,
             healthy_windows: u32::MAX,
             recovery_windows: MIN_RECOVERY_WINDOWS,
             storage_behind_since: None,
+            deposition_count: 0,
         }
     }
 
@@ -153,6 +162,9 @@ impl SlownessMonitor {
         let peer = self.peers.entry(node_id).or_default();
         if let Some(echo) = report.echo.filter(|&echo| echo <= now) {
             peer.round_trips.add_sample(now - echo);
+            peer.least_round_trip = Some(peer.least_round_trip.unwrap_or(Duration::MAX).min(now - echo));
+            let idle_round_trip = self.idle_round_trips.entry(node_id).or_insert(Duration::MAX);
+            *idle_round_trip = (now - echo).min(*idle_round_trip);
         }
         peer.pending_echo = Some((report.sent_at, now));
         peer.remaining_windows = MAX_SILENT_WINDOWS;
@@ -161,6 +173,18 @@ impl SlownessMonitor {
         peer.storage_behind_until =
             if report.is_storage_behind { now + self.report_interval * BACKLOG_INTERVAL_COUNT } else { now };
         std::mem::replace(&mut peer.is_degraded, report.is_degraded) != report.is_degraded
+    }
+
+    /// Takes the count of the terms that this node has lost again after an earlier loss. Returns whether it has become
+    /// degraded by one. Its peers cannot measure a node whose frames take longer than an election timeout.
+    pub fn observe_depositions(&mut self, count: u64) -> bool {
+        if std::mem::replace(&mut self.deposition_count, count) == count || self.is_cap_reached() {
+            return false;
+        }
+        let is_late = self.measurements.timer_lateness.tail > self.window_duration / 2;
+        let was_degraded = self.degradation.is_some();
+        self.mark_degraded(if is_late { Degradation::Cpu } else { Degradation::Network });
+        !was_degraded
     }
 
     /// Ends the window if it is due, and returns whether it did.
@@ -172,10 +196,15 @@ impl SlownessMonitor {
         self.window_started_at = now;
         self.measurements = self.meter.finish_window(now, elapsed);
         self.peers.retain(|_, peer| peer.remaining_windows > 0);
-        for peer in self.peers.values_mut() {
+        for (node_id, peer) in &mut self.peers {
             peer.remaining_windows -= 1;
             peer.sample.round_trip =
                 peer.round_trip_history.push_delay(std::mem::take(&mut peer.round_trips).get_mean());
+            let history = &mut peer.least_round_trip_history;
+            peer.sample.least_round_trip = history.push_delay(peer.least_round_trip.take().unwrap_or_default()).tail;
+            peer.sample.standing_round_trip = history.find_standing_delay();
+            let idle_round_trip = self.idle_round_trips.get(node_id).copied().unwrap_or_default();
+            peer.sample.link_queue = peer.sample.least_round_trip.saturating_sub(idle_round_trip);
         }
         self.judge_peers();
         self.count_verdicts();
@@ -185,9 +214,8 @@ impl SlownessMonitor {
     /// The local node is one of the samples, with the round trip to its nearest peer.
     fn judge_peers(&mut self) {
         let mut samples: Vec<_> = self.peers.values().map(|peer| peer.sample).collect();
-        let round_trip =
-            samples.iter().map(|sample| sample.round_trip).min_by_key(|delay| delay.tail).unwrap_or_default();
-        let local_sample = NodeSample { measurements: self.measurements, round_trip };
+        let nearest_sample = samples.iter().copied().min_by_key(|sample| sample.round_trip.tail).unwrap_or_default();
+        let local_sample = NodeSample { measurements: self.measurements, ..nearest_sample };
         tracing::trace!(?local_sample, "window ended");
         samples.push(local_sample);
         let baseline = Baseline::new(&samples);
@@ -214,6 +242,10 @@ impl SlownessMonitor {
         (self.peers.len() + 1).div_ceil(NODES_PER_DEGRADED_NODE)
     }
 
+    fn is_cap_reached(&self) -> bool {
+        self.peers.values().filter(|peer| peer.is_degraded).count() >= self.get_max_degraded_count()
+    }
+
     fn count_verdicts(&mut self) {
         let mut causes: Vec<_> = self.peers.values().filter_map(|peer| peer.received_verdict).collect();
         // Half suffices: a node of a large cluster has about four peers, and a slow one among them sees no outlier.
@@ -221,18 +253,21 @@ impl SlownessMonitor {
             2 * causes.len() >= self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
         if !is_slow {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
-            let is_displaced =
-                self.peers.values().filter(|peer| peer.is_degraded).count() >= self.get_max_degraded_count();
-            let required_windows = if is_displaced { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
+            let required_windows = if self.is_cap_reached() { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
             if self.healthy_windows >= required_windows && self.degradation.take().is_some() {
                 tracing::info!("this node is no longer degraded");
             }
             return;
         }
-        // The first cause stays, because each change of it would be a new version of the map.
+        causes.sort_unstable();
+        // A degraded node without peers has no verdicts.
+        self.mark_degraded(causes.get(causes.len() / 2).copied().unwrap_or(Degradation::Network));
+    }
+
+    /// The first cause stays, because each change of it would be a new version of the map.
+    fn mark_degraded(&mut self, cause: Degradation) {
         if self.degradation.is_none() {
-            causes.sort_unstable();
-            let cause = *self.degradation.insert(causes[causes.len() / 2]);
+            self.degradation = Some(cause);
             let longer_delay = self.recovery_windows * RECOVERY_BACKOFF_FACTOR;
             let is_relapse = self.healthy_windows < longer_delay;
             self.recovery_windows =

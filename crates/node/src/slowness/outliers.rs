@@ -30,12 +30,28 @@ const MIN_HOT_MARGIN: Duration = Duration::from_millis(50);
 /// reads delay a node's turns, and the next leader of its groups would have more of them, because its cache is cold.
 const COLD_PREFETCH_RATE: f64 = 1_000.0;
 const COLD_READ_MARGIN: Duration = Duration::from_millis(250);
+/// The least round trip of a window shows a queue on a link, and is hardly longer for noisy or busy threads. Its margin
+/// is this duration, and at least `STANDING_TURN_COUNT` mean turns.
+const STANDING_MARGIN: Duration = Duration::from_millis(20);
+const STANDING_TURN_COUNT: u32 = 4;
+/// The margin for a round trip is at least this multiple of the queue on the median link. While all links are loaded, a
+/// handoff would only saturate the next leader.
+const MEDIAN_QUEUE_FACTOR: f64 = 4.0;
+/// That multiple grows with the square of the node's requests over the median, up to this ratio. Any leader of so many
+/// requests would have a longer queue.
+const MAX_REQUEST_RATIO: f64 = 2.0;
 
 /// One node, as the local node sees it.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct NodeSample {
     pub measurements: Measurements,
     pub round_trip: DelaySummary,
+    /// The [`DelaySummary::tail`] of each window's least round trip.
+    pub least_round_trip: Duration,
+    /// No round trip of the latest few windows was shorter.
+    pub standing_round_trip: Duration,
+    /// The excess of `least_round_trip` over that of an idle link.
+    pub link_queue: Duration,
 }
 
 impl NodeSample {
@@ -60,6 +76,8 @@ pub(super) struct Outlier {
 pub(super) struct Baseline {
     /// In the order of `MARGINS`.
     delays: [DelaySummary; 3],
+    least_round_trip: Duration,
+    link_queue: Duration,
     turn_duration: Duration,
     capacity: f64,
     request_count: f64,
@@ -88,6 +106,8 @@ impl Baseline {
         let prefetch_rates = samples.iter().map(|sample| sample.measurements.prefetch_rate);
         Self {
             delays,
+            least_round_trip: find_median_duration(samples.iter().map(|sample| sample.least_round_trip)),
+            link_queue: find_median_duration(samples.iter().map(|sample| sample.link_queue)),
             prefetch_rate: find_lower_median(prefetch_rates).unwrap_or(0.0),
             turn_duration: find_median_duration(samples.iter().map(|sample| sample.measurements.turn_duration.tail)),
             capacity: find_lower_median(capacities).unwrap_or(0.0),
@@ -112,10 +132,14 @@ impl Baseline {
         if is_exempt {
             queueing_delay = queueing_delay.max(timer_lateness.tail * HOT_LATENESS_FACTOR).max(MIN_HOT_MARGIN);
         }
+        let request_ratio = (request_count / self.request_count.max(1.0)).clamp(1.0, MAX_REQUEST_RATIO);
+        let link_factor = if is_degraded { 0.0 } else { MEDIAN_QUEUE_FACTOR * request_ratio.powi(2) };
+        let link_margin = self.link_queue.mul_f64(link_factor);
         let causes = MARGINS.into_iter().zip(self.delays);
         let causes = causes.filter(|((cause, _), _)| !is_exempt || *cause == Degradation::Network);
         let delays = causes.map(|((cause, margin), median)| {
             let margin = if is_degraded { margin / 2 } else { margin }.max(queueing_delay);
+            let margin = if cause == Degradation::Network { margin.max(link_margin) } else { margin };
             let compare =
                 |delay: Duration, reference: Duration| delay.div_duration_f64(reference * OUTLIER_FACTOR + margin);
             let delay = sample.get_delay(cause);
@@ -125,7 +149,14 @@ impl Baseline {
                 compare(delay.sustained, reference.max(median.occasional)).max(compare(delay.persistent, reference));
             Outlier { cause, severity }
         });
-        let outliers = delays.filter(|delay| delay.severity > 1.0);
+        let turn_margin = turn_duration.tail.max(self.turn_duration) * STANDING_TURN_COUNT;
+        let standing_margin = if is_exempt { queueing_delay } else { STANDING_MARGIN.max(turn_margin) };
+        let standing_limit = self.least_round_trip * OUTLIER_FACTOR + standing_margin.max(link_margin);
+        let standing_queue = Outlier {
+            cause: Degradation::Network,
+            severity: sample.standing_round_trip.div_duration_f64(standing_limit),
+        };
+        let outliers = delays.chain([standing_queue]).filter(|delay| delay.severity > 1.0);
         outliers.reduce(|first, other| Outlier { severity: first.severity.max(other.severity), ..first })
     }
 }

@@ -182,6 +182,41 @@ fn test_only_a_far_slower_node_is_degraded_beside_many_cold_reads() {
 }
 
 #[test]
+fn test_standing_queue_degrades_a_node_sooner_and_beside_many_cold_reads() {
+    let saturated = Hardware { send_delay_ms: 60, ..HEALTHY };
+    assert_eq!(count_degraded_beside_cold_reads([6_000; 3], saturated), 1);
+    assert_eq!(Mesh::new(5).run_windows(4, &[saturated]), [(0, Degradation::Network)]);
+    let mut mesh = Mesh::new(5);
+    for _ in 0..5 {
+        mesh.run_windows(2, &[saturated]);
+        assert_eq!(mesh.run_windows(6, &[]), []);
+    }
+}
+
+#[test]
+fn test_loaded_peers_take_only_the_groups_of_a_far_longer_queue() {
+    let run_with_outlier = |outlier| {
+        let mut hardware = [Hardware { send_delay_ms: 5, ..HEALTHY }; 5];
+        hardware[0] = outlier;
+        Mesh::new(5).run_windows(20, &hardware)
+    };
+    assert_eq!(run_with_outlier(Hardware { send_delay_ms: 40, ..HEALTHY }), []);
+    assert_eq!(run_with_outlier(Hardware { send_delay_ms: 100, ..HEALTHY }), [(0, Degradation::Network)]);
+    assert_eq!(run_with_outlier(Hardware { send_delay_ms: 100, request_count: 10, ..HEALTHY }), []);
+}
+
+#[test]
+fn test_repeated_deposition_degrades_a_node_within_the_cap() {
+    let mut mesh = Mesh::new(3);
+    assert!(!mesh.monitors[0].observe_depositions(0));
+    assert!(mesh.monitors[0].observe_depositions(1));
+    assert_eq!(mesh.run_windows(2, &[]), [(0, Degradation::Network)]);
+    assert!(!mesh.monitors[1].observe_depositions(1));
+    assert_eq!(mesh.run_windows(26, &[]), [(0, Degradation::Network)]);
+    assert_eq!(mesh.run_windows(3, &[]), []);
+}
+
+#[test]
 #[should_panic(expected = "known issue 132")]
 fn test_pausing_node_is_degraded_although_all_nodes_have_many_cold_reads() {
     assert_eq!(count_degraded_beside_cold_reads([6_000; 3], PAUSING), 1, "known issue 132");

@@ -72,14 +72,24 @@ fn test_leadership_leaves_a_node_with_a_short_reply_queue() {
 }
 
 /// The replies delay heartbeats by more than the election timeout. Once they have drained, the successor transfers the
-/// group back.
+/// group back. The second loss makes the node degraded.
 #[test]
-#[should_panic(expected = "known issue 510")]
 fn test_leadership_does_not_keep_returning_to_a_node_with_a_long_reply_queue() {
     let successors = list_successors_under_queries(40);
     let change_count = successors.len();
-    assert!(
-        change_count <= MAX_LEADER_CHANGE_COUNT,
-        "known issue 510: change_count={change_count}, successors={successors:?}"
-    );
+    assert!(change_count <= MAX_LEADER_CHANGE_COUNT, "change_count={change_count}, successors={successors:?}");
+}
+
+/// The successor's acknowledgment would arrive after the timeout of the transfer.
+#[test]
+fn test_leader_hands_off_although_its_round_trip_exceeds_the_timeout_of_a_transfer() {
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let slow_index = cluster.find_leader(table.0.root_group_id);
+    cluster.slow_link = Some((slow_index, Duration::from_millis(700)));
+    for value in 0..1_000 {
+        table.submit_put(&mut cluster, (slow_index + 1) % NODE_COUNT, value, value);
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    assert_ne!(cluster.find_leader(table.0.root_group_id), slow_index, "the slow node still leads");
 }

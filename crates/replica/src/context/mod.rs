@@ -94,6 +94,8 @@ pub(crate) struct Context {
     pub permanent_fence_nodes: BTreeSet<NodeId>,
     /// See [`crate::ReplicaHost::set_entry_interval`].
     pub entry_interval: Duration,
+    /// When a leader on this node last lost its term without a transfer.
+    pub deposed_at: Option<MonotonicTime>,
 
     pub outbox: Outbox,
     pub pending_syncs: VecDeque<PendingSync>,
@@ -138,6 +140,7 @@ impl Context {
             lifted_fences: BTreeSet::new(),
             permanent_fence_nodes: BTreeSet::new(),
             entry_interval: Duration::ZERO,
+            deposed_at: None,
             outbox: Outbox::default(),
             pending_syncs: VecDeque::new(),
             events: VecDeque::new(),

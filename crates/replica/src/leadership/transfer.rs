@@ -22,6 +22,8 @@ pub(super) struct Transfer {
 /// The ticks for which a successor must have been willing to lead, unless it is the preferred leader. It was up during
 /// the failover, whereas the preferred leader has just returned.
 const SUCCESSOR_STABLE_TICKS: u32 = 2;
+/// A leader's loss of its term repeats an earlier one that is at most this many election timeouts old.
+const DEPOSITION_MEMORY_TIMEOUTS: u32 = 60;
 
 /// Returns whether a leader that could go on should hand over to `successor`.
 fn is_better_leader(core: &Core, context: &Context, successor: &Member, is_preference_deferred: bool) -> bool {
@@ -43,6 +45,18 @@ fn is_better_leader(core: &Core, context: &Context, successor: &Member, is_prefe
 impl Leadership {
     pub fn get_transfer_target(&self) -> Option<NodeId> {
         self.transfer.as_ref().map(|transfer| transfer.target.get_node_id())
+    }
+
+    /// Notes the end of this leadership, unless a transfer has ended it. One pause or partition ends all leaderships
+    /// of a node, but only a lasting cause also ends one that the node has won since.
+    pub fn record_deposition(&self, context: &mut Context) {
+        if self.transfer.is_some() {
+            return;
+        }
+        let memory = context.config.election_timeout * DEPOSITION_MEMORY_TIMEOUTS;
+        let previous_time = context.deposed_at.replace(context.now);
+        let is_repeated = previous_time.is_some_and(|time| time < self.started_at && context.now - time <= memory);
+        context.statistics.repeated_deposition_count += u64::from(is_repeated);
     }
 
     fn iterate_successors(&self, core: &Core) -> impl Iterator<Item = &Member> {
@@ -122,7 +136,11 @@ impl Leadership {
         let last_index = core.raft.raft_log.last_index();
         // Waiting for the commit lets pending writes be answered, but a stalled disk can prevent it.
         let is_drained = core.raft.raft_log.committed == last_index || transfer.elapsed_ticks > 1;
-        if is_drained && get_matched_index(core, transfer.target) == last_index {
+        // The round trip of a degraded leader can exceed the timeout of a transfer. Its request then follows the entries.
+        let is_overdue = transfer.elapsed_ticks > context.election_ticks / 4
+            && context.cluster.get_leader_rank(core.group_id, core.id).is_degraded;
+        let is_sent = core.raft.prs().get(transfer.target.0).is_some_and(|progress| progress.next_idx > last_index);
+        if is_drained && (get_matched_index(core, transfer.target) == last_index || (is_overdue && is_sent)) {
             transfer.is_requested = true;
             let body = Body::Raft { term: self.term, body: RaftBody::TimeoutNow };
             context.send_message(core.get_address(transfer.target), body, NO_RECORD);

@@ -35,6 +35,8 @@ pub enum Disturbance {
     PausingLeaders,
     /// The disks of three machines are twenty times slower.
     SlowDisks,
+    /// The network interfaces of three machines carry only `--saturated-packet-rate`.
+    SaturatedLinks,
     /// Every round trip takes 250 ms longer.
     LongRoundTrip,
     /// Two replicas of one group are down.
@@ -136,6 +138,7 @@ impl Scenario {
             | Disturbance::DistantLeaders
             | Disturbance::StarvedLeaders
             | Disturbance::PausingLeaders
+            | Disturbance::SaturatedLinks
             | Disturbance::SlowDisks => world.list_machines().into_iter().rev().take(AFFECTED_MACHINE_COUNT).collect(),
             Disturbance::DeadGroup => {
                 let group = map.groups.values().rfind(|group| group.is_active).context("no group is active")?;
@@ -165,6 +168,10 @@ impl Scenario {
                     for link in &mut world.network.links[index] {
                         link.added_latency = Duration::from_millis(if is_on { delay_ms } else { 0 });
                     }
+                }
+                Disturbance::SaturatedLinks => {
+                    let rate = if is_on { Some(self.options.saturated_packet_rate) } else { self.options.packet_rate };
+                    world.network.interfaces[index].limit_packet_rate(rate);
                 }
                 Disturbance::StarvedLeaders if is_on => world.machines[index].cpu_slowdown *= STARVATION_FACTOR,
                 Disturbance::StarvedLeaders => world.machines[index].cpu_slowdown /= STARVATION_FACTOR,

@@ -119,6 +119,12 @@ pub struct ScaleOptions {
     /// Seconds for which each disturbance lasts.
     #[arg(long, default_value_t = 10)]
     pub disturbance_seconds: u16,
+    /// Packets per second that each machine's network carries, in both directions together [default: no limit].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub packet_rate: Option<u32>,
+    /// The same for the machines of the disturbance `saturated-links`.
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub saturated_packet_rate: u32,
     /// The surges of writes to offer before the disturbances, one after another.
     #[arg(long, value_delimiter = ',')]
     pub surges: Vec<Surge>,
@@ -312,6 +318,7 @@ impl Scenario {
         }
         for index in 0..machine_count {
             simulation.get_world().add_machine();
+            simulation.get_world().network.interfaces[index].limit_packet_rate(self.options.packet_rate);
             if rng.u8(..100) < self.options.slow_machine_percent {
                 simulation.get_world().machines[index].cpu_slowdown = SLOW_MACHINE_FACTOR;
             }

@@ -159,11 +159,12 @@ fn format_state(world: &World) -> String {
     };
     let leaf_counts: Vec<u32> = iterate_nodes(world).map(count_leaves).collect();
     format!(
-        "version={} nodes={} down={down_count} groups={}/{} elections={} transfers={} snapshots={} leaves={} \
+        "version={} nodes={} down={down_count} degraded={} groups={}/{} elections={} transfers={} snapshots={} leaves={} \
          nodes_with_leaves={} led_writes/s={} hot_nodes={} migrations={} routes={} connections={} detours={} \
-         in_doubt={}",
+         link_queue_ms={} in_doubt={}",
         map.version,
         map.nodes.len(),
+        sum_metric(|metrics| metrics.degradation.is_some().into()),
         map.groups.values().filter(|group| group.is_active).count(),
         map.groups.len(),
         sum_metric(|metrics| metrics.replica.won_election_count),
@@ -177,6 +178,7 @@ fn format_state(world: &World) -> String {
         format_spread(metrics.iter().map(|metrics| metrics.route_count as f64)),
         format_spread((0..world.machines.len()).map(|index| world.network.count_connections(index) as f64)),
         sum_metric(|metrics| metrics.relayed_peer_count as u64),
+        format_spread(world.network.interfaces.iter().map(|link| link.get_delay(world.now).as_secs_f64() * 1e3)),
         count_in_doubt_transactions(world),
     )
 }

@@ -3,7 +3,7 @@
 //! Invariant: a connection delivers a prefix of its frames, in order and once. After a failure the sender's frames are
 //! dropped until it gets a disconnect. The frames of a failed connection can arrive after those of its successor.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ use super::{Endpoint, Event, Input, MachineIndex, ProcessId, World};
 use crate::profile::choose_duration;
 
 const SLOW_CONNECTION_DELAY_MS: Range<f64> = 500.0..4e3;
+/// A session has at most this many packets in the queues of limited interfaces. TCP adds further frames to the last.
+const MAX_QUEUED_PACKET_COUNT: usize = 10;
 
 pub(crate) struct Frame {
     sender: Endpoint,
@@ -50,6 +52,34 @@ struct Session {
     /// The connection has failed, and the sender does not know yet.
     is_failed: bool,
     last_arrival: Duration,
+    /// The arrivals of its packets that pass a limited interface.
+    queued_packets: VecDeque<Duration>,
+}
+
+/// A machine's network interface, with one unbounded queue for the packets in both directions.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Interface {
+    /// The time for which each packet occupies it. It is zero without a limit.
+    packet_duration: Duration,
+    idle_at: Duration,
+}
+
+impl Interface {
+    /// Sets its packets per second, or removes the limit.
+    pub fn limit_packet_rate(&mut self, rate: Option<u32>) {
+        self.packet_duration = rate.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate);
+    }
+
+    /// Returns the time until its queue is empty.
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.idle_at.saturating_sub(now)
+    }
+
+    /// Returns the time that a packet which is queued at `now` spends here.
+    fn enqueue_packet(&mut self, now: Duration) -> Duration {
+        self.idle_at = self.idle_at.max(now) + self.packet_duration;
+        self.idle_at - now
+    }
 }
 
 impl Link {
@@ -61,6 +91,8 @@ impl Link {
 pub(crate) struct Network {
     /// By sender, then by receiver.
     pub links: Vec<Vec<Link>>,
+    /// By machine.
+    pub interfaces: Vec<Interface>,
     /// The failed connections whose frames in flight are lost.
     discarded_connection_ids: FxHashSet<u64>,
 }
@@ -68,7 +100,25 @@ pub(crate) struct Network {
 impl Network {
     pub fn new(machine_count: usize) -> Self {
         let links = vec![vec![Link::default(); machine_count]; machine_count];
-        Self { links, discarded_connection_ids: FxHashSet::default() }
+        let interfaces = vec![Interface::default(); machine_count];
+        Self { links, interfaces, discarded_connection_ids: FxHashSet::default() }
+    }
+
+    /// Returns the arrival of a frame that is sent at `now`, and that would arrive at `arrival` without limited interfaces.
+    fn pass_interfaces(&mut self, sender: Endpoint, receiver: Endpoint, now: Duration, arrival: Duration) -> Duration {
+        let machines = [sender.machine, receiver.machine];
+        if machines.iter().all(|&index| self.interfaces[index].packet_duration.is_zero()) {
+            return arrival;
+        }
+        let packets = &mut self.get_session(sender, receiver).queued_packets;
+        packets.retain(|&time| time > now);
+        if packets.len() >= MAX_QUEUED_PACKET_COUNT {
+            return arrival.max(packets[packets.len() - 1]);
+        }
+        let arrival =
+            arrival + machines.map(|index| self.interfaces[index].enqueue_packet(now)).iter().sum::<Duration>();
+        self.get_session(sender, receiver).queued_packets.push_back(arrival);
+        arrival
     }
 
     /// Returns the number of connections that `sender` has open.
@@ -130,6 +180,7 @@ impl World {
         let link = &self.network.links[sender.machine][receiver.machine];
         let latency = if self.now < link.slowdown.1 { latency * link.slowdown.0 } else { latency };
         let arrival = (sent_at + latency + link.added_latency).max(link.stalled_until);
+        let arrival = self.network.pass_interfaces(sender, receiver, self.now, arrival);
         let session = self.network.get_session(sender, receiver);
         let arrival = arrival.max(session.last_arrival);
         session.last_arrival = arrival;
