@@ -21,7 +21,7 @@ A leader refuses writes only when its majority needs a full disk, so the third n
 2. After 10 s of refusals, the node requests a snapshot for its largest refusing replica, and the leader stops retaining the log for it. Another replica follows every 4 s. If other data takes most of the volume, the delay doubles instead, so a volume that another program has filled costs few stores.
 3. A paused copy starts again. A timeout of 30 s did that at first; [bug 720](7720-paused-copy-keeps-a-disk-full.md) replaced it.
 
-No encoding changes. The exhaustion and the request are the two largest values of `window_bytes`, which a leader of 0.2.0 reads as a window without a limit. Such a leader ignores the request.
+No encoding changes. The exhaustion and the request are reserved values of `window_bytes`, which a leader of 0.2.0 reads as a window without a limit. Such a leader ignores the request.
 
 ## Rejected designs and wrong guesses
 
@@ -34,7 +34,7 @@ No encoding changes. The exhaustion and the request are the two largest values o
 
 ## Cost
 
-A follower whose volume another program fills lags at once, instead of when its log is blocked. If that lasts 10 s while its groups are written, it can delete a store that it must copy again.
+A follower whose volume another program fills lags at once, instead of when its log is blocked. At first it also deleted stores, which is [bug 741](7741-follower-deletes-intact-stores.md).
 A node that has filled its disk can take about 10 s longer to free it after a deletion.
 
 ## Tests and what remains

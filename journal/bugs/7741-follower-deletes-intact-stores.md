@@ -1,13 +1,26 @@
-# A follower deletes intact stores while another program fills its volume
+# A follower deleted intact stores while another program filled its volume
 
-**Found by** the independent test of disk space, in the fix of [740](7740-follower-never-frees-its-disk.md). Release 0.2.0 does not have this bug. It is open.
+**Found by** the independent test of disk space, in the fix of [740](7740-follower-never-frees-its-disk.md). Release 0.2.0 does not have this bug.
 
 **Symptom.** Another program kept one volume at 3 MB free for 45 s, under light writes. The follower deleted three or four stores, and that program took the space. After another node was killed, 2 and 6 of 12 tables were unreadable in two runs. No write was lost.
 
-**Cause.** After 10 s of refusals a follower requests a snapshot, which deletes its store, whoever has filled the volume.
+**Cause.** After 10 s of refusals a follower requested a snapshot, which deletes its store. It did not ask whether the snapshot was any smaller than that store.
 
-**No fix was tried.** Requesting nothing while other data takes most of the volume would bring bug 740 back for nodes that share one. That bug needs no fault and does not end, so its fix stays. A node should stop once a deletion has gained it nothing.
+**Fix.** The request names the largest size that is worth a deletion, and the leader grants it only while its store is within that size. Both sides measure their store once a second, with the write buffers and without the buffered range deletions.
+The size is encoded in the reserved values of `window_bytes`, which a leader of 0.2.0 reads as no limit, so no format has changed.
 
-**Test.** `test_follower_keeps_its_store_while_another_program_takes_all_free_space` is expected to fail.
+| Option | Why it was not chosen |
+| --- | --- |
+| Request nothing while other data takes most of the volume. | Bug 740 would return for nodes that share one, and this bug would stay on a volume that is mostly the node's. |
+| Stop once a deletion has gained nothing. | The first store is still lost, and another shard that takes the space looks the same as another program. |
+| The leader compares its size with that at the start of the refusals. | A new leader does not have that size, and would never grant the request. |
+| Delete only if the copy then fits. | A deleted table can be spread over many stores, none of which is as large as the reserve. |
+
+**Result.** The finder's script deleted no store, and read all 12 tables. After the deletion of a table or the expiry of a stream, the smaller disk of bug 740 was free after 10 s. Those ran once each.
+
+**What remains, by reading.** A store is still deleted if its group has shrunk, or if the follower holds that many overwritten values, and the other program can then take the space.
+As in 0.2.0, so is a store whose missed entries have left the leader's memory. A deletion of less than the required share frees nothing on that follower until then.
+
+**Tests.** `test_follower_keeps_its_store_while_another_program_takes_all_free_space` failed without the fix. `test_follower_deletes_only_the_store_that_has_shrunk` checks that a request which was not granted blocks no other.
 
 The same test of disk space ran mixed releases. They lost nothing, but a small disk is freed only once all nodes are upgraded.

@@ -22,10 +22,22 @@ pub(crate) type Incarnation = u32;
 pub(crate) type Generation = u64;
 
 /// The `window_bytes` of a member whose disk space is exhausted. It accepts entries only while it is needed, and then at
-/// any rate. A leader of release 0.2.0 reads this and the next value as a window without a limit.
-pub(crate) const EXHAUSTED_WINDOW_BYTES: u32 = u32::MAX - 1;
-/// The same, if the member also requests a snapshot, which lets it delete its store.
-pub(crate) const SNAPSHOT_REQUEST_WINDOW_BYTES: u32 = u32::MAX;
+/// any rate. A leader of release 0.2.0 reads this and all higher values as a window without a limit.
+pub(crate) const EXHAUSTED_WINDOW_BYTES: u32 = 0xF000_0000;
+/// The unit of the size in a request for a snapshot.
+const SNAPSHOT_REQUEST_UNIT_BYTES: u64 = 4 << 10;
+
+/// Returns the `window_bytes` of an exhausted member that also requests a snapshot, which lets it delete its store, if that
+/// snapshot has at most `max_size_bytes`.
+pub(crate) fn encode_snapshot_request(max_size_bytes: u64) -> u32 {
+    let unit_count = u32::try_from(max_size_bytes / SNAPSHOT_REQUEST_UNIT_BYTES).unwrap_or(u32::MAX);
+    (EXHAUSTED_WINDOW_BYTES + 1).saturating_add(unit_count)
+}
+
+/// Returns the `max_size_bytes` of [`encode_snapshot_request`], or `None` if `window_bytes` is no request.
+pub(crate) fn decode_snapshot_request(window_bytes: u32) -> Option<u64> {
+    Some(u64::from(window_bytes.checked_sub(EXHAUSTED_WINDOW_BYTES + 1)?) * SNAPSHOT_REQUEST_UNIT_BYTES)
+}
 
 /// A message between two nodes about one group. It may be lost, duplicated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -258,6 +258,10 @@ pub trait Engine: EngineReader {
     fn report_load(&self, _: WriteLoad) {}
     /// Estimates the disk space of the keys from `start` to `end`. Must not block.
     fn estimate_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64;
+    /// Like [`Self::estimate_size_bytes`], for rare calls, which may take time in proportion to the keys in memory.
+    fn measure_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
+        self.estimate_size_bytes(start, end)
+    }
     /// Durably replaces the metadata of the last checkpoint. Unlike a checkpoint, it ends no report of damage.
     fn replace_metadata(&self, metadata: &[u8]) -> Result<(), StorageError> {
         self.write_checkpoint(&WriteBuffer::default(), metadata)

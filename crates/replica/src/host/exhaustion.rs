@@ -1,7 +1,7 @@
 //! Selects the replicas that request a snapshot while the disk space stays exhausted.
 //!
 //! Such a node refuses entries, so a deletion cannot reach it through the log. The offer of a snapshot lets it delete a
-//! store instead. That costs a group one copy, so the replicas request one at a time.
+//! store instead. That costs a group one copy, so the replicas request one at a time, and only if the store has shrunk.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,6 +15,14 @@ use super::ReplicaHost;
 const FIRST_REQUEST_TIMEOUTS: u64 = 10;
 /// The deletion of a store takes effect within this many.
 const NEXT_REQUEST_TIMEOUTS: u64 = 4;
+/// A snapshot must be smaller than the store by one part in this many, if the node's own data takes most of the volume.
+const GAIN_DIVISOR: u64 = 32;
+/// The same, if other data does. Replicas also differ in size by the overwritten values that they have yet to merge away.
+const SHARED_VOLUME_GAIN_DIVISOR: u64 = 4;
+
+fn is_volume_shared(statistics: &StorageStatistics) -> bool {
+    statistics.used_disk_bytes < statistics.total_disk_bytes / 2
+}
 
 /// Describes the time since the disk space became exhausted.
 #[derive(Default)]
@@ -22,6 +30,8 @@ pub(super) struct SnapshotRequests {
     request_counts: BTreeMap<GroupId, u32>,
     /// The ticks since the last request at which a replica could have made the next.
     tick_count: u64,
+    /// All ticks in that time.
+    total_tick_count: u64,
 }
 
 impl SnapshotRequests {
@@ -29,7 +39,7 @@ impl SnapshotRequests {
     /// other data, since another program can then take whatever a deletion frees.
     fn compute_delay_timeouts(&self, statistics: &StorageStatistics) -> u64 {
         let request_count: u32 = self.request_counts.values().sum();
-        if request_count > 0 && statistics.used_disk_bytes >= statistics.total_disk_bytes / 2 {
+        if request_count > 0 && !is_volume_shared(statistics) {
             NEXT_REQUEST_TIMEOUTS
         } else {
             FIRST_REQUEST_TIMEOUTS << request_count.min(16)
@@ -44,13 +54,21 @@ impl ReplicaHost {
             *requests = SnapshotRequests::default();
             return;
         }
+        let statistics = storage.get_statistics();
+        let gain_divisor = if is_volume_shared(&statistics) { SHARED_VOLUME_GAIN_DIVISOR } else { GAIN_DIVISOR };
+        requests.total_tick_count += 1;
+        // A checkpoint or a merge can have changed the size of a store.
+        if requests.total_tick_count.is_multiple_of(self.context.election_ticks.into()) {
+            let replicas = self.replicas.by_group.values_mut().filter(|replica| replica.is_requesting_snapshot());
+            replicas.for_each(|replica| replica.request_snapshot(&self.context, gain_divisor));
+        }
         // A blocked log could not record the deletion.
         let mut replicas = self.replicas.by_group.values();
         if storage.get_health().is_log_blocked || !replicas.any(|replica| replica.can_request_snapshot()) {
             return;
         }
         requests.tick_count += 1;
-        let delay_timeouts = requests.compute_delay_timeouts(&storage.get_statistics());
+        let delay_timeouts = requests.compute_delay_timeouts(&statistics);
         if requests.tick_count < delay_timeouts * u64::from(self.context.election_ticks) {
             return;
         }
@@ -62,9 +80,9 @@ impl ReplicaHost {
         });
         if let Some(replica) = selected {
             let group_id = replica.core.group_id;
-            tracing::warn!(%group_id, "the disk has no space for the entries of the group; requesting a snapshot");
+            tracing::warn!(%group_id, "the disk has no space for the entries of the group; requesting a smaller snapshot");
             *requests.request_counts.entry(group_id).or_default() += 1;
-            replica.request_snapshot();
+            replica.request_snapshot(&self.context, gain_divisor);
         }
     }
 }

@@ -126,6 +126,8 @@ pub(crate) struct Leadership {
     snapshots: Vec<SnapshotSender>,
     /// The log is not compacted for this many ticks, in which the previous leader's snapshots resume.
     log_retention_ticks: u32,
+    /// While a member requests a snapshot, the size of the store, and the ticks since it was measured.
+    snapshot_size: Option<(u64, u32)>,
 }
 
 impl Leadership {
@@ -154,6 +156,7 @@ impl Leadership {
             bulk_pacer: BulkPacer::default(),
             snapshots: Vec::new(),
             log_retention_ticks: context.election_ticks / 2,
+            snapshot_size: None,
         };
         leadership.update_members(core);
         context.statistics.won_election_count += 1;
@@ -318,6 +321,7 @@ impl Leadership {
         self.commit_history.push_back(core.raft.raft_log.committed);
         self.log_retention_ticks = self.log_retention_ticks.saturating_sub(1);
         self.update_fences(core, context);
+        self.measure_requested_snapshot(core, context);
         let compactable_index = if self.log_retention_ticks > 0 { 0 } else { self.get_compactable_index(core) };
         for member in &mut self.members {
             member.silent_ticks = member.silent_ticks.saturating_add(1);

@@ -4,8 +4,15 @@
 use super::{Leadership, Member};
 use crate::context::Context;
 use crate::identity::ReplicaId;
-use crate::message::{EXHAUSTED_WINDOW_BYTES, SNAPSHOT_REQUEST_WINDOW_BYTES};
+use crate::message::{EXHAUSTED_WINDOW_BYTES, decode_snapshot_request};
 use crate::replica::Core;
+
+impl Member {
+    /// Returns the size of the largest snapshot that it requests.
+    fn get_max_snapshot_bytes(&self) -> Option<u64> {
+        self.window_bytes.and_then(decode_snapshot_request)
+    }
+}
 
 impl Leadership {
     /// Returns whether the voters that accept entries at full speed are a quorum.
@@ -25,12 +32,22 @@ impl Leadership {
         configuration.is_voter(id) && !is_replaceable && !self.has_unpaced_quorum(core)
     }
 
-    /// Returns whether `member` has requested a snapshot, and a quorum of other members has the whole store. The log is
-    /// then not retained for it.
+    /// Measures the store once in each election timeout while a member requests a snapshot.
+    pub(super) fn measure_requested_snapshot(&mut self, core: &Core, context: &Context) {
+        let is_requested =
+            self.members.iter().any(|member| member.is_live && member.get_max_snapshot_bytes().is_some());
+        self.snapshot_size = is_requested.then(|| match self.snapshot_size {
+            Some((size_bytes, age_ticks)) if age_ticks < context.election_ticks => (size_bytes, age_ticks + 1),
+            _ => (context.storage.measure_checkpointed_bytes(&core.store_id.get_spaces()), 0),
+        });
+    }
+
+    /// Returns whether `member` has requested a snapshot, the store is small enough, and a quorum of other members has all
+    /// of it. The log is then not retained for it.
     pub(super) fn grants_snapshot_request(&self, core: &Core, member: &Member) -> bool {
         let has_store = |id| id != member.id && self.is_in_sync(core, id) && self.is_intact(core, id);
         member.is_live
-            && member.window_bytes == Some(SNAPSHOT_REQUEST_WINDOW_BYTES)
+            && self.snapshot_size.is_some_and(|(size_bytes, _)| Some(size_bytes) <= member.get_max_snapshot_bytes())
             && core.get_configuration().has_quorum(has_store)
     }
 

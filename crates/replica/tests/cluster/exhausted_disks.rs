@@ -164,7 +164,6 @@ fn test_each_refusing_replica_soon_gets_a_snapshot_if_own_data_fills_the_disk() 
 }
 
 #[test]
-#[should_panic(expected = "known issue 741")]
 fn test_follower_keeps_its_store_while_another_program_takes_all_free_space() {
     let mut cluster = create_exhausted_cluster(&[2]);
     for _ in 0..450 {
@@ -172,6 +171,36 @@ fn test_follower_keeps_its_store_while_another_program_takes_all_free_space() {
         disk.set_capacity(disk.get_used_bytes() + (256 << 10));
         cluster.write_durably(GROUP);
         cluster.run_for(100 * MILLISECOND);
-        assert!(cluster.get_host(2).is_intact(), "known issue 741");
+        assert!(cluster.get_host(2).is_intact());
     }
+}
+
+#[test]
+fn test_follower_deletes_only_the_store_that_has_shrunk() {
+    let mut cluster = create_cluster(128 << 20);
+    let shrinking_id = GroupId(1);
+    cluster.create_group(shrinking_id, vec![0, 1, 2]);
+    cluster.wait_for_convergence();
+    for index in 0..80_u32 {
+        let (key, value) = (Key::copy_from_slice(&index.to_be_bytes()), Bytes::from(vec![0; VALUE_BYTES]));
+        write_effect(&mut cluster, shrinking_id, Effect::Put { column: COLUMN, key, value });
+    }
+    write_values(&mut cluster, 300);
+    cluster.run_for(5 * SECOND);
+    for _ in 0..200 {
+        let disk = &cluster.machines[2].disk;
+        disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+        cluster.write_durably(GROUP);
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.get_host(2).is_intact());
+    }
+    assert!(cluster.get_host(2).get_storage().is_space_exhausted());
+    let range = KeyRange { start: Key::copy_from_slice(&10_u32.to_be_bytes()), ..KeyRange::ALL };
+    write_effect(&mut cluster, shrinking_id, Effect::DeleteRange { column: COLUMN, range });
+    for _ in 0..450 {
+        cluster.write_durably(GROUP);
+        cluster.run_for(100 * MILLISECOND);
+        assert!(cluster.machines[2].disk.get_used_bytes() > 300 * VALUE_BYTES as u64);
+    }
+    assert_follower_recovers(&mut cluster);
 }

@@ -183,6 +183,11 @@ impl Engine for MemoryDisk {
         0
     }
 
+    fn measure_size_bytes(&self, start: (SpaceId, &[u8]), end: (SpaceId, &[u8])) -> u64 {
+        let [start, end] = [start, end].map(|(space, key)| (space, Key::copy_from_slice(key)));
+        self.get_contents().0.values.range(start..end).map(|((_, key), value)| get_entry_bytes(key, value)).sum()
+    }
+
     fn create_snapshot(self: Arc<Self>, _: Range<SpaceId>) -> Box<dyn EngineReader> {
         Box::new(self.get_contents())
     }

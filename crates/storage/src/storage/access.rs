@@ -217,6 +217,21 @@ impl Storage {
         self.engine.estimate_size_bytes((spaces.start, &[]), (spaces.end, &[]))
     }
 
+    /// Estimates the disk space of the non-empty `spaces` after the next checkpoint. Visits their buffered entries.
+    pub fn measure_checkpointed_bytes(&self, spaces: &Range<SpaceId>) -> u64 {
+        let mut size_bytes = self.engine.measure_size_bytes((spaces.start, &[]), (spaces.end, &[]));
+        let buffers = self.layers.frozen.iterate_spaces().chain(self.layers.active.iterate_spaces());
+        let mut buffered_bytes = 0;
+        for (space, buffer) in buffers.filter(|(space, _)| spaces.contains(space)) {
+            for (start, end) in buffer.iterate_deleted_ranges() {
+                size_bytes = size_bytes.saturating_sub(self.engine.measure_size_bytes((space, start), (space, end)));
+            }
+            let entries = buffer.iterate_entries();
+            buffered_bytes += entries.map(|(key, value)| key.len() + value.map_or(0, Bytes::len)).sum::<usize>();
+        }
+        size_bytes + buffered_bytes as u64
+    }
+
     /// Returns the spaces that hold a key, in ascending order.
     pub fn list_spaces(&self) -> Vec<SpaceId> {
         self.layers.list_spaces(SpaceId::ALL)
