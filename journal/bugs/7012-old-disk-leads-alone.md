@@ -33,5 +33,15 @@ The review of the stated limits proposed to treat two signs as a reboot, after w
 - **A new VM generation id.** That does tell the two apart, but Linux's `vmgenid` driver only reseeds the kernel's random generator. Its event for programs was reverted in Linux 6.9. A counter for programs was added to the `vmclock` device in 2026, and needs the hypervisor's support.
   No machine with that device was available, so code for it could not have been run. It remains a possible fix for such machines.
 
-**Tests.** They restore a disk together with its restart marker. `test_machine_that_is_restored_with_its_memory_is_repaired_by_a_running_leader` passes.
+## The part that is fixed
+
+Both signs are the restored machine's own. Its peers have a third: the [stamps](7420-rollback-omits-a-node.md) of its later state. In a cluster of six, a restored node and a lagging one served the old value,
+although three running nodes had that proof. They took the node for an old disk that its rejoin would repair, and it never rejoined, because it had its restart marker. With its old process, they would not even have asked.
+
+Now a node rejoins when a known member asks for a stamp that it lacks, and it refuses `trust-disk` until that ends. A node also repeats its question when a lost connection to the same process returns, before it sends any reply.
+A stamp of a run before the latest rejoin causes none, so a peer that returns long after an ordinary repair stops nothing. The cost is two small messages for each reconnection, and nothing on the path of a request.
+
+`test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp` failed before. It restores the disk and the marker, with a new and with the same incarnation. No real virtual machine was restored.
+
+**Tests of the rest.** They restore a disk together with its restart marker. `test_machine_that_is_restored_with_its_memory_is_repaired_by_a_running_leader` passes.
 `test_machine_that_is_restored_with_its_memory_serves_no_old_value_while_a_peer_is_down` and `test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value` are expected to fail.

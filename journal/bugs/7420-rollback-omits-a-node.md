@@ -40,14 +40,17 @@ The independent test of histories then found three faults in the use of `--histo
 
 Snapshots that are taken one after another from running nodes used to start, with torn transactions, and are refused with `--history`. They can be all that an operator has, so `--accept-mixed-disks` discards the peers' stamps.
 
+A brief run after the snapshots left no proof, because a stamp took up to 600 ms to be sent and stored. The answer to a query now waits for the run's first stamp and carries it, and the asking node logs it before it handles that peer's messages.
+So any change on the omitted node follows a proof in its log. With snapshots of one stop and `--history`, one proof suffices. `test_named_rollback_of_a_brief_run_notices_an_omitted_node` stops the cluster 10 ms after its first entry, and failed before.
+
 **Cost.**
 
 - A shard that commits entries, or is near one that does, logs one record of at most about 8 KB twice a second, and sends each peer of its replicas the stamps of all of them. An idle cluster does neither.
-- The first exchange with a restarted peer takes one more round trip.
+- The first exchange with a restarted peer takes one more round trip, after that peer's first sync, and logs the record once.
 - A node that reaches fewer than half of the members of its groups passes its map and routes only to those members and to gateway-only nodes.
 - A node on an old disk waits while all other voters of one of its groups are down, and `status` names them. That group is unavailable in any case.
 
-**Limits.** A rollback by less than the age of the stored stamps, about two seconds, leaves no proof. If every group has an omitted voter, the input equals that of single restores, which the cluster must repair; only [`--history`](7293-abandoned-log-wins-an-election.md) tells them apart.
+**Limits.** A rollback by less than the age of the stored stamps, about two seconds, leaves no proof if its snapshots are of running nodes. Without `--history` it can leave too few, since those of distant nodes are relayed. If every group has an omitted voter, the input equals that of single restores, which the cluster must repair; only [`--history`](7293-abandoned-log-wins-an-election.md) tells them apart.
 By reading, the later map can still reach a member of the omitted node's groups that has been stopped since the snapshot. So it can if several omitted nodes are each other's peers, or if one keeps running while the others restart within about two seconds.
 
 **Tests.** `crates/node/tests/cluster/incomplete_rollbacks.rs` has the incomplete rollbacks, and the ordinary restores and power losses that must stop no node. The simulator's seeds from 1,500,000,000 on omit a machine under faults.

@@ -42,7 +42,7 @@ impl Node {
         let sender = self.peers.network.handle_header(received);
         let mut origin = Origin { sender, history, format_version, incarnation, is_admitted: false };
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return origin };
-        origin.is_admitted = self.peers.rollbacks.observe_frame(self.now, node_id, incarnation);
+        origin.is_admitted = self.observe_sender(node_id, incarnation);
         self.clock.observe_timestamp(clock);
         self.host.observe_peer_release(node_id, latest_format_version.into());
         self.handle_network_events();

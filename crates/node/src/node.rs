@@ -131,7 +131,7 @@ impl Node {
             read_max_confirmed_seconds: config.read_max_confirmed_seconds,
         };
         let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
-        let rollbacks = RollbackDetector::load(&host, config.history)?;
+        let rollbacks = RollbackDetector::load(&host, config.history, unix_time, is_disk_current)?;
         let mut node = Self {
             now,
             map: Arc::default(),

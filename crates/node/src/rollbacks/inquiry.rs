@@ -18,6 +18,8 @@ pub(super) struct RolledBackPeer {
     pub lost_counter: u64,
     /// An operator has started it as part of a rollback of all disks, so it is no single old disk.
     pub has_new_history: bool,
+    /// It was an old disk before that, so its snapshot can still be of the same time as this node's.
+    pub is_lost_before_history: bool,
     /// The voters of each group of its process.
     pub groups: Vec<Vec<NodeId>>,
     /// The nodes whose removal it knows. It can have been the only one to hear of that.
@@ -111,15 +113,21 @@ impl Inquiry {
             context.list_processes(voters.iter().copied()).len() > 1 && voters.iter().any(|&id| context.is_member(id))
         });
         let rolled_back_count = rolled_back_processes.iter().filter(|&&id| context.is_member(id)).count();
+        let process_count = context.list_processes(checked_ids.into_iter()).len() + 1;
+        let named_peers =
+            self.rolled_back_peers.iter().filter(|(id, peer)| peer.has_new_history && context.is_member(**id));
+        // A rollback that gets its name only at a second start also has earlier losses, but on at least half of the processes.
         let has_new_history =
-            self.rolled_back_peers.iter().any(|(&id, peer)| peer.has_new_history && context.is_member(id));
+            named_peers.clone().any(|(_, peer)| !peer.is_lost_before_history || 2 * rolled_back_count >= process_count);
         if has_new_history || groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
-            let process_count = context.list_processes(checked_ids.into_iter()).len() + 1;
             return if 2 * rolled_back_count > process_count {
                 InquiryVerdict::ClusterRolledBack
             } else {
                 InquiryVerdict::GroupRolledBack
             };
+        }
+        if named_peers.count() > 0 && 2 * (rolled_back_count + silent_processes.len()) >= process_count {
+            return InquiryVerdict::Undecided(Vec::from_iter(silent_processes));
         }
         // Without one, the silent nodes can be the rest of a rollback, whose groups these answers do not show.
         let has_current_peer = self

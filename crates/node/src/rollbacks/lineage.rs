@@ -20,6 +20,8 @@ const TRUNCATION_MARGIN: u64 = 1 << 20;
 pub(crate) struct DiskStamp {
     /// The incarnation of the process that has stored it.
     pub run_id: u64,
+    /// The Unix time at which that process started. It grows over all runs of the directory, whatever the clock shows.
+    pub run_start_ms: u64,
     /// Grows over all runs of the directory.
     pub counter: u64,
     /// The counter of the latest stamp that followed a change of the node's own replicas or map.
@@ -28,11 +30,17 @@ pub(crate) struct DiskStamp {
     pub history_ids: Vec<u64>,
 }
 
-/// The node record `lineage`.
+/// The node record `disk-lineage`.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DiskLineage {
     /// The id and the last counter of each run, the latest last.
     runs: Vec<(u64, u64)>,
+    /// See [`DiskStamp::run_start_ms`].
+    run_start_ms: u64,
+    /// Its value when the directory last began a rejoin, which replaces whatever earlier runs have lost.
+    rejoin_start_ms: u64,
+    /// Its value in the last run before the latest of `history_ids`.
+    snapshot_run_start_ms: u64,
     /// See [`DiskStamp::change_counter`].
     change_counter: u64,
     /// Every stamp up to this counter counts as present.
@@ -59,7 +67,32 @@ impl DiskLineage {
         if self.runs.len() > MAX_RUN_COUNT {
             self.accepted_counter = self.accepted_counter.max(self.runs.remove(0).1);
         }
-        DiskStamp { run_id, counter, change_counter: self.change_counter, history_ids: self.history_ids.clone() }
+        let (run_start_ms, change_counter) = (self.run_start_ms, self.change_counter);
+        DiskStamp { run_id, run_start_ms, counter, change_counter, history_ids: self.history_ids.clone() }
+    }
+
+    /// Notes the start of a process at `unix_ms`, after [`Self::declare_history`].
+    pub fn begin_run(&mut self, unix_ms: u64, is_rejoining: bool) {
+        self.run_start_ms = unix_ms.max(self.run_start_ms.saturating_add(1));
+        if is_rejoining {
+            self.rejoin_start_ms = self.run_start_ms;
+        }
+    }
+
+    /// Returns whether no rejoin has begun since the run of `lost_stamp`. Notes that one begins in that case.
+    pub fn require_rejoin(&mut self, lost_stamp: &DiskStamp) -> bool {
+        let is_required = lost_stamp.run_start_ms >= self.rejoin_start_ms;
+        if is_required {
+            self.begin_run(lost_stamp.run_start_ms.saturating_add(1), true);
+        }
+        is_required
+    }
+
+    /// Returns whether the directory already lacked `lost_stamp` in its last run before its latest history, and in no earlier
+    /// history. The stamps that a rollback to that run has lost cannot be of a run that started earlier.
+    pub fn is_lost_before_history(&self, lost_stamp: &DiskStamp) -> bool {
+        lost_stamp.run_start_ms < self.snapshot_run_start_ms
+            && self.history_ids.iter().rev().skip(1).all(|id| lost_stamp.history_ids.contains(id))
     }
 
     /// Returns whether the directory has had `stamp`, or its groups have replaced what it lost with that stamp.
@@ -87,6 +120,7 @@ impl DiskLineage {
             return;
         }
         self.history_ids.push(history.id);
+        self.snapshot_run_start_ms = self.run_start_ms;
         self.history_ids.drain(..self.history_ids.len().saturating_sub(MAX_HISTORY_COUNT));
         if history.accepts_mixed_disks {
             self.peer_stamps.clear();

@@ -3,6 +3,7 @@
 //!
 //! Invariant: if a node has a stamp of a peer, it handles no message of a later process of that peer until that process
 //! has shown the stamp, or each of its groups has a voter that was not rolled back. Its replicas send it only queries.
+//! The record with a stamp of that process precedes in the log whatever its messages change.
 
 mod inquiry;
 mod lineage;
@@ -23,12 +24,12 @@ use coppicedb_replica::{DiskObjection, ReplicaHost, ReplicaMessage};
 use coppicedb_storage::LogSequence;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The first format version whose nodes exchange stamps.
 const LINEAGE_FORMAT_VERSION: u32 = 10;
-const LINEAGE_RECORD_KEY: &str = "lineage";
+const LINEAGE_RECORD_KEY: &str = "disk-lineage";
 /// The least time between two ticks, and between two queries to one peer.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between two writes of the record. An idle cluster writes none.
@@ -48,10 +49,16 @@ pub(crate) enum LineageMessage {
     Stamps { receiver_incarnation: u64, stamps: Vec<(NodeId, DiskStamp)> },
     /// Asks whether the receiver's directory has had this stamp.
     Query(DiskStamp),
-    /// The sender's directory has had the queried stamp.
-    Current,
+    /// The sender's directory has had the queried stamp. Its latest one follows, unless it cannot store one.
+    Current(Option<DiskStamp>),
     /// It has not. `groups` has the voters of each group of the sender's process.
-    RolledBack { lost_stamp: DiskStamp, groups: Vec<Vec<NodeId>>, removed_ids: Vec<NodeId>, history_ids: Vec<u64> },
+    RolledBack {
+        lost_stamp: DiskStamp,
+        groups: Vec<Vec<NodeId>>,
+        removed_ids: Vec<NodeId>,
+        history_ids: Vec<u64>,
+        is_lost_before_history: bool,
+    },
     /// The sender works with the receiver, which has lost its stamps up to `lost_counter`.
     Repaired { lost_counter: u64 },
     /// The sender ignores the receiver, whose state is earlier than its own.
@@ -106,13 +113,21 @@ pub(crate) struct RollbackDetector {
     conflict_notices: BTreeMap<NodeId, (MonotonicTime, ConflictNotice)>,
     /// The peers that are not checked yet, and for which a replica has had a message in this turn.
     unchecked_receivers: Vec<NodeId>,
+    /// The peers whose [`LineageMessage::Current`] waits for the sync of this run's first stamp.
+    unanswered_peers: BTreeSet<NodeId>,
 }
 
 impl RollbackDetector {
-    pub fn load(host: &ReplicaHost, history: Option<DeclaredHistory>) -> Result<Self, DecodeError> {
+    pub fn load(
+        host: &ReplicaHost,
+        history: Option<DeclaredHistory>,
+        unix_time: Duration,
+        is_disk_current: bool,
+    ) -> Result<Self, DecodeError> {
         let record = host.get_node_record(LINEAGE_RECORD_KEY).map(|record| decode(record)).transpose()?;
         let mut lineage: DiskLineage = record.unwrap_or_default();
         history.into_iter().for_each(|history| lineage.declare_history(history));
+        lineage.begin_run(unix_time.as_millis() as u64, !is_disk_current);
         if host.find_disk_objection() == Some(DiskObjection::TruncatedLog) {
             lineage.record_truncation();
         }
@@ -120,7 +135,7 @@ impl RollbackDetector {
     }
 
     /// Notes a frame of the process `incarnation` of `node_id`, and returns whether its messages need no check.
-    pub fn observe_frame(&mut self, now: MonotonicTime, node_id: NodeId, incarnation: u64) -> bool {
+    fn observe_frame(&mut self, now: MonotonicTime, node_id: NodeId, incarnation: u64) -> bool {
         let session = self.sessions.entry(node_id).or_default();
         (session.is_active, session.last_frame_at) = (true, Some(now));
         if session.incarnation.replace(incarnation) != Some(incarnation) {
@@ -130,6 +145,30 @@ impl RollbackDetector {
             }
         }
         session.admitted_incarnation == Some(incarnation)
+    }
+
+    /// Returns whether a frame of `incarnation` is the first since the connection to that admitted process was lost.
+    fn is_reconnection(&self, node_id: NodeId, incarnation: u64) -> bool {
+        let session = self.sessions.get(&node_id).filter(|session| session.last_frame_at.is_none());
+        session.is_some_and(|session| session.admitted_incarnation == Some(incarnation))
+    }
+
+    /// Notes the sync of the record that is being written.
+    fn poll_record(&mut self, host: &ReplicaHost) {
+        if let Some((_, stamp)) = self.unsynced_record.take_if(|(sequence, _)| host.is_synced(*sequence)) {
+            self.synced_stamp = stamp.or(self.synced_stamp.take());
+            self.stamp_version += 1;
+        }
+    }
+
+    /// Keeps `stamp` if it is the latest of `node_id`.
+    fn observe_stamp(&mut self, node_id: NodeId, stamp: DiskStamp) {
+        let known_stamp = self.lineage.get_peer_stamp(node_id);
+        let has_changed = known_stamp.is_none_or(|known| known.change_counter < stamp.change_counter);
+        if self.lineage.observe_stamp(node_id, stamp) {
+            self.has_unstored_stamps = true;
+            self.has_peer_changed |= has_changed;
+        }
     }
 
     /// Returns whether the latest frame of `node_id` came from a process that is not admitted yet.
@@ -183,6 +222,18 @@ impl RollbackDetector {
 }
 
 impl Node {
+    /// Notes a frame of the process `incarnation` of `node_id`, and returns whether its messages need no check.
+    pub(crate) fn observe_sender(&mut self, node_id: NodeId, incarnation: u64) -> bool {
+        // A machine that is restored with its memory keeps its process, but loses its connections. The query precedes
+        // every reply, so it rejoins before it can count one.
+        let is_reconnection = self.peers.rollbacks.is_reconnection(node_id, incarnation);
+        let is_admitted = self.peers.rollbacks.observe_frame(self.now, node_id, incarnation);
+        if let Some(stamp) = self.peers.rollbacks.lineage.get_peer_stamp(node_id).filter(|_| is_reconnection) {
+            self.send_lineage_message(node_id, LineageMessage::Query(stamp.clone()));
+        }
+        is_admitted
+    }
+
     /// Returns `message` if it is to be handled now. Otherwise it waits for the check of its sender.
     pub(crate) fn screen_message(&mut self, origin: Origin, message: Message) -> Option<Message> {
         let (Sender::Member(node_id) | Sender::Misdirected(node_id)) = origin.sender else { return Some(message) };
@@ -253,26 +304,35 @@ impl Node {
                 }
                 for (id, stamp) in stamps.into_iter().filter(|(id, _)| *id != self.peers.node_id) {
                     // Another node's later stamp must not replace the proof of a rollback.
-                    let known_stamp = detector.lineage.get_peer_stamp(id);
-                    let has_changed = known_stamp.is_none_or(|known| known.change_counter < stamp.change_counter);
-                    if (id == node_id || detector.inquiry.is_none()) && detector.lineage.observe_stamp(id, stamp) {
-                        detector.has_unstored_stamps = true;
-                        detector.has_peer_changed |= has_changed;
+                    if id == node_id || detector.inquiry.is_none() {
+                        detector.observe_stamp(id, stamp);
                     }
                 }
             }
             LineageMessage::Query(stamp) if detector.lineage.contains_stamp(&stamp) => {
-                self.send_lineage_message(node_id, LineageMessage::Current);
+                detector.unanswered_peers.insert(node_id);
             }
             LineageMessage::Query(lost_stamp) => {
                 let history_ids = detector.lineage.history_ids.clone();
+                let is_lost_before_history = detector.lineage.is_lost_before_history(&lost_stamp);
+                // The restart marker, or the process, was rolled back together with the disk.
+                let is_member = is_known_node(&self.agent, &self.host, node_id) && !self.map.is_node_removed(node_id);
+                if is_member && detector.lineage.require_rejoin(&lost_stamp) {
+                    tracing::warn!(peer = %node_id, "a peer knows of a later state of this data directory; rejoining");
+                    detector.stamped_progress = None;
+                    self.host.rejoin_with_outdated_disk();
+                }
                 let groups = self.list_voters_of_process();
                 let removed_ids = self.agent.iterate_removed_nodes().collect();
-                let answer = LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids };
+                let answer =
+                    LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids, is_lost_before_history };
                 self.send_lineage_message(node_id, answer);
             }
-            LineageMessage::Current => self.handle_current_peer(node_id, incarnation),
-            LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids } => {
+            LineageMessage::Current(stamp) => {
+                stamp.into_iter().for_each(|stamp| self.store_stamp_of_new_run(node_id, stamp));
+                self.handle_current_peer(node_id, incarnation);
+            }
+            LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids, is_lost_before_history } => {
                 let own_id = detector.lineage.history_ids.last().copied();
                 let has_new_history = history_ids.last().is_some_and(|id| {
                     !lost_stamp.history_ids.contains(id) && !self.create_inquiry_context().is_history_established(*id)
@@ -286,6 +346,7 @@ impl Node {
                     incarnation,
                     lost_counter: lost_stamp.counter,
                     has_new_history,
+                    is_lost_before_history,
                     groups,
                     removed_ids,
                     answered_at: self.now,
@@ -439,6 +500,7 @@ impl Node {
         while let Some(node_id) = self.peers.rollbacks.unchecked_receivers.pop() {
             self.query_peer(node_id);
         }
+        self.answer_current_peers();
         if self.now < self.peers.rollbacks.next_tick || !self.is_lineage_active() {
             return;
         }
@@ -450,10 +512,7 @@ impl Node {
             inquiry.rolled_back_peers.retain(|_, peer| self.now - peer.answered_at < EVIDENCE_TIMEOUT);
         }
         detector.inquiry.take_if(|inquiry| inquiry.rolled_back_peers.is_empty());
-        if let Some((_, stamp)) = detector.unsynced_record.take_if(|(sequence, _)| self.host.is_synced(*sequence)) {
-            detector.synced_stamp = stamp.or(detector.synced_stamp.take());
-            detector.stamp_version += 1;
-        }
+        detector.poll_record(&self.host);
         if self.now >= detector.next_store {
             detector.next_store = self.now + STORE_INTERVAL;
             self.store_lineage();

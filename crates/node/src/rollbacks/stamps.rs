@@ -1,8 +1,10 @@
 //! Stores the node's stamps, and sends them to the peers of its replicas.
 
+use super::lineage::DiskStamp;
 use super::{LINEAGE_RECORD_KEY, LineageMessage};
 use crate::node::Node;
-use coppicedb_protocol::encode;
+use crate::peers::is_known_node;
+use coppicedb_protocol::{NodeId, encode};
 
 impl Node {
     /// Logs the record if a replica has committed an entry, the map has changed, or a peer has a new stamp.
@@ -24,6 +26,36 @@ impl Node {
         (detector.stamped_progress, detector.has_unstored_stamps) = (Some(progress), false);
         let sequence = self.host.set_node_record(LINEAGE_RECORD_KEY, Some(encode(&detector.lineage)));
         detector.unsynced_record = Some((sequence, stamp));
+    }
+
+    /// Answers the queries for stamps that the directory has, once this run has a stamp of its own or cannot store one.
+    pub(super) fn answer_current_peers(&mut self) {
+        if self.peers.rollbacks.unanswered_peers.is_empty() {
+            return;
+        }
+        if self.peers.rollbacks.synced_stamp.is_none() && self.is_lineage_active() {
+            self.store_lineage();
+            let detector = &mut self.peers.rollbacks;
+            detector.poll_record(&self.host);
+            if detector.unsynced_record.is_some() && !self.host.get_storage().get_health().is_full {
+                return;
+            }
+        }
+        while let Some(node_id) = self.peers.rollbacks.unanswered_peers.pop_first() {
+            self.send_lineage_message(node_id, LineageMessage::Current(self.peers.rollbacks.synced_stamp.clone()));
+        }
+    }
+
+    /// Logs the first stamp of a peer's run at once, so that even a brief run leaves a proof wherever it has had an effect.
+    pub(super) fn store_stamp_of_new_run(&mut self, node_id: NodeId, stamp: DiskStamp) {
+        let detector = &mut self.peers.rollbacks;
+        let is_new_run = detector.lineage.get_peer_stamp(node_id).is_some_and(|known| known.run_id != stamp.run_id);
+        if is_new_run && is_known_node(&self.agent, &self.host, node_id) {
+            detector.observe_stamp(node_id, stamp);
+            if !self.host.get_storage().get_health().is_full {
+                self.host.set_node_record(LINEAGE_RECORD_KEY, Some(encode(&detector.lineage)));
+            }
+        }
     }
 
     /// Sends the stamps to each peer of this node's replicas that is up and lacks them.

@@ -27,6 +27,7 @@ struct Process {
     log_worker: LogWorker,
     checkpoint_worker: CheckpointWorker,
     started_at: MonotonicTime,
+    seed: u64,
 }
 
 pub struct Cluster {
@@ -120,6 +121,16 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, index: usize) {
+        let seed = self.allocate_id();
+        self.start_node_with_seed(index, seed);
+    }
+
+    pub fn get_process_seed(&self, index: usize) -> u64 {
+        self.processes[index].as_ref().unwrap().seed
+    }
+
+    /// The seed of an earlier process yields its incarnation.
+    pub fn start_node_with_seed(&mut self, index: usize, seed: u64) {
         let storage_config = StorageConfig {
             segment_bytes: 256 << 10,
             latest_format_version: self.latest_versions.get(&index).copied().unwrap_or(LATEST_FORMAT_VERSION),
@@ -133,8 +144,8 @@ impl Cluster {
         } else {
             Duration::from_secs(1_000 * index as u64)
         };
-        let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, self.allocate_id()).unwrap();
-        self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now });
+        let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, seed).unwrap();
+        self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now, seed });
     }
 
     /// Starts a node with an empty disk and the settings of node 0.

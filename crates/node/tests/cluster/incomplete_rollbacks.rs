@@ -434,25 +434,109 @@ fn test_history_name_that_stays_configured_stops_no_node() {
     }
 }
 
+/// Node 0 runs on an old disk at the time of the snapshots, and node 1, which has its latest stamp, is down.
 #[test]
-#[should_panic(expected = "known issue 711")]
 fn test_named_rollback_to_the_time_of_an_unfinished_repair_stops_no_node() {
-    let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
-    write_value(&mut cluster, &tables, 0, 1);
-    cluster.crash_node(0);
-    cluster.advance_time(5 * SECOND);
-    (2..8).for_each(|value| write_value(&mut cluster, &tables, 1, value));
-    cluster.crash_node(1);
-    restore_nodes(&mut cluster, &old_images, &[2], Duration::ZERO);
-    cluster.start_node(0);
-    cluster.advance_time(6 * SECOND);
-    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
-    cluster.start_node(1);
-    cluster.advance_time(20 * SECOND);
-    assert_all_nodes_serve(&mut cluster, &tables, 7);
+    for start_order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
+        let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
+        cluster.has_correct_clocks = true;
+        write_value(&mut cluster, &tables, 0, 1);
+        cluster.crash_node(2);
+        cluster.advance_time(5 * SECOND);
+        for value in 2..8 {
+            write_value(&mut cluster, &tables, 1, value);
+            // The lost stamp is then of a run that the old disk does not know.
+            if start_order[0] > 0 && value < 6 {
+                cluster.crash_node(0);
+                cluster.start_node(0);
+                cluster.advance_time(3 * SECOND);
+            }
+        }
+        cluster.crash_node(1);
+        restore_nodes(&mut cluster, &old_images, &[0], Duration::ZERO);
+        cluster.start_node(2);
+        cluster.advance_time(6 * SECOND);
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+        cluster.start_node(1);
+        cluster.advance_time(20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 7);
+        write_value(&mut cluster, &tables, 0, 8);
 
+        set_history(&mut cluster, 1);
+        restore_nodes(&mut cluster, &images, &start_order, start_order[0] as u32 * 5 * SECOND);
+        cluster.advance_time(20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 7);
+    }
+}
+
+/// The losses of the restored nodes then precede the name, as after the restore of a single disk.
+#[test]
+fn test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start() {
+    let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    cluster.crash_node(2);
+    restore_nodes(&mut cluster, &images, &[0, 1], 3 * SECOND);
+    (0..2).for_each(|index| cluster.crash_node(index));
     set_history(&mut cluster, 1);
-    restore_nodes(&mut cluster, &images, &[0, 1, 2], Duration::ZERO);
-    cluster.advance_time(20 * SECOND);
-    assert_eq!(count_tables_with_value(&mut cluster, &tables, 0, 7), tables.len(), "known issue 711");
+    for index in [2, 0, 1] {
+        cluster.start_node(index);
+        cluster.advance_time(15 * SECOND);
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0, "index={index}");
+    }
+    assert_eq!(list_conflicts(&mut cluster, 0), [("2".into(), HistoryConflictKind::Refused)]);
+}
+
+#[test]
+fn test_named_rollback_of_a_brief_run_notices_an_omitted_node() {
+    for node_count in [3, NODE_COUNT] {
+        let (mut cluster, tables, _) = create_cluster_with_images(node_count, 1);
+        (0..node_count).for_each(|index| cluster.crash_node(index));
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+        let omitted_index = node_count - 1;
+        (0..node_count).rev().for_each(|index| cluster.start_node(index));
+        let sum_last_indexes = |cluster: &Cluster| {
+            let host = cluster.iterate_nodes().last().unwrap().1.get_replica_host();
+            host.list_groups().into_iter().map(|id| host.get_status(id).unwrap().last_index).sum::<u64>()
+        };
+        let initial_sum = sum_last_indexes(&cluster);
+        cluster.wait_until(|cluster| sum_last_indexes(cluster) > initial_sum);
+        cluster.advance_time(Duration::from_millis(10));
+        (0..node_count).for_each(|index| cluster.crash_node(index));
+
+        set_history(&mut cluster, 1);
+        restore_nodes(&mut cluster, &images, &Vec::from_iter(0..omitted_index), Duration::ZERO);
+        cluster.start_node(omitted_index);
+        cluster.advance_time(15 * SECOND);
+        assert!(cluster.get_node(omitted_index).has_rollback_conflict(), "node_count={node_count}");
+        restore_nodes(&mut cluster, &images, &[omitted_index], 20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+/// The third voter has missed the later value, and the leader is down. Only nodes outside the group have a proof.
+#[test]
+fn test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp() {
+    for keeps_incarnation in [false, true] {
+        let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+        let has_replica = |node: &Node| node.get_replica_host().has_replica(tables[0].0.root_group_id);
+        let indexes = Vec::from_iter(cluster.iterate_nodes().filter(|(_, node)| has_replica(node)).map(|(id, _)| id));
+        let [current_index, restored_index, lagging_index] = indexes[..] else { panic!("indexes={indexes:?}") };
+        cluster.crash_node(lagging_index);
+        cluster.advance_time(3 * SECOND);
+        let (snapshot, seed) = (cluster.disks[restored_index].copy_machine(), cluster.get_process_seed(restored_index));
+        (0..3).for_each(|_| write_value(&mut cluster, &tables[..1], current_index, 1));
+        [current_index, restored_index].into_iter().for_each(|index| cluster.crash_node(index));
+        cluster.advance_time(SECOND);
+        cluster.disks[restored_index] = snapshot;
+        cluster.start_node_with_seed(restored_index, if keeps_incarnation { seed } else { u64::MAX });
+        cluster.advance_time(SECOND);
+        cluster.start_node(lagging_index);
+        cluster.advance_time(10 * SECOND);
+        let old_count = count_tables_with_value(&mut cluster, &tables[..1], restored_index, 0);
+        assert_eq!(old_count, 0, "keeps_incarnation={keeps_incarnation}");
+
+        cluster.start_node(current_index);
+        cluster.advance_time(10 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables[..1], 1);
+    }
 }

@@ -105,6 +105,12 @@ impl ReplicaHost {
         self.store_resume_tokens();
     }
 
+    /// Makes every replica rejoin, because a peer has proved that the disk is old.
+    pub fn rejoin_with_outdated_disk(&mut self) {
+        self.mark_disk_outdated();
+        self.begin_node_rejoin();
+    }
+
     /// Forgets that the disk was old once no replica is rejoining.
     pub(super) fn clear_outdated_mark(&mut self) {
         if self.get_node_record(OUTDATED_RECORD_KEY).is_some() && !self.is_rejoining() {

@@ -52,8 +52,7 @@ impl ReplicaHost {
                     Some(Verdict::Removed(proof)) => self.destroy_replica(group_id, proof),
                     Some(Verdict::DiskContradicted) => {
                         tracing::warn!(%group_id, leader = %from, "the disk lacks acknowledged entries; rejoining");
-                        self.mark_disk_outdated();
-                        self.begin_node_rejoin();
+                        self.rejoin_with_outdated_disk();
                     }
                     Some(Verdict::DiskOutdated) => self.mark_disk_outdated(),
                     None => {}

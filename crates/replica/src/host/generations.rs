@@ -54,8 +54,7 @@ impl ReplicaHost {
             tracing::warn!(peer = %from, "a newer copy of this data directory has run; rejoining");
             self.context.statistics.superseded_count += 1;
             self.context.generations.raise_own(generation);
-            self.mark_disk_outdated();
-            self.begin_node_rejoin();
+            self.rejoin_with_outdated_disk();
         }
     }
 }
