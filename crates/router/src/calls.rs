@@ -10,6 +10,7 @@ use crate::addressing::{Resolver, Target, split_request};
 use crate::flow::{Charge, FlowControl};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
+use crate::page_round_trips::PageRoundTrips;
 use crate::recovery_queue::{RecoveryQueue, is_recovery_try};
 use crate::round_trips::RoundTrips;
 use crate::slow_calls::{MIN_SLOW_DURATION, SlowCall, SlowCalls, find_table};
@@ -125,6 +126,7 @@ pub(crate) struct Calls {
     pub flow: FlowControl,
     pub outages: Outages,
     pub round_trips: RoundTrips,
+    pub page_round_trips: PageRoundTrips,
     pub slow_calls: SlowCalls,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
@@ -150,6 +152,7 @@ impl Calls {
             flow: FlowControl::new(config.flow),
             outages: Outages::default(),
             round_trips: RoundTrips::default(),
+            page_round_trips: PageRoundTrips::default(),
             slow_calls: SlowCalls::default(),
             completions: VecDeque::new(),
             retry_count: 0,

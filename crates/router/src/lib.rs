@@ -15,6 +15,7 @@ mod interface;
 mod leaders;
 mod operation;
 mod outages;
+mod page_round_trips;
 mod read;
 mod recovery_queue;
 mod resolution;

@@ -7,6 +7,7 @@
 //! over contended items, where a retry would be as slow. Time that it loses to an unavailable group, or to a
 //! transaction in doubt, does not count.
 
+use crate::addressing::{Resolver, Target};
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_model::{Direction, Item, KeyRange};
 use coppicedb_protocol::{
@@ -20,42 +21,20 @@ use std::time::Duration;
 const DEADLINE_MARGIN: Duration = Duration::from_secs(2);
 /// A Query can end early once its answered requests have taken this long.
 const MIN_QUERY_WORK: Duration = Duration::from_secs(1);
-/// A request that takes longer than its execution and this time is attributed to an outage.
+/// A request counts with its execution and at most this time, so that one outage cannot pass for a slow link.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(200);
-/// This many such requests in one page are attributed to a slow link instead.
-const SLOW_LINK_DELAY_COUNT: u32 = 8;
 /// The search for the first item starts after this many ranges without one.
 const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
 const MAX_SEARCH_WIDTH: usize = 256;
 
-/// The time that the answered requests of a page would have taken without outages.
-#[derive(Default)]
-struct Work {
-    /// It omits the round trips of the delayed requests.
-    measured_duration: Duration,
-    delayed_count: u32,
-    /// Stands in for the round trip of each delayed request, so that a link that is always slow still counts.
-    min_round_trip: Option<Duration>,
-}
-
-impl Work {
-    fn add_request(&mut self, duration: Duration, execution_duration: Duration) {
-        let round_trip = duration.saturating_sub(execution_duration);
-        self.min_round_trip = Some(round_trip.min(self.min_round_trip.unwrap_or(MAX_ROUND_TRIP)));
-        if round_trip > MAX_ROUND_TRIP {
-            self.measured_duration += execution_duration;
-            self.delayed_count += 1;
-        } else {
-            self.measured_duration += duration;
-        }
-    }
-
-    fn estimate_duration(&self) -> Duration {
-        let has_slow_link = self.delayed_count >= SLOW_LINK_DELAY_COUNT;
-        let round_trip = if has_slow_link { MAX_ROUND_TRIP } else { self.min_round_trip.unwrap_or_default() };
-        self.measured_duration + round_trip * self.delayed_count
-    }
+/// Returns the part of `round_trip` that the reply with `items` would also have taken without an outage.
+fn estimate_round_trip(step: &mut Step<'_>, request: &GroupRequest, items: &[Item], round_trip: Duration) -> Duration {
+    let targets = Resolver { routes: &step.calls.routes, map: step.map }.resolve_request(request);
+    let Some(&Target::Group(group_id)) = targets.first() else { return Duration::ZERO };
+    let size_bytes = items.iter().map(Item::get_size_bytes).sum();
+    let median = step.calls.round_trips.get_median();
+    step.calls.page_round_trips.record_reply(step.now, group_id, size_bytes, round_trip, median).min(MAX_ROUND_TRIP)
 }
 
 pub(crate) struct Scan {
@@ -65,7 +44,8 @@ pub(crate) struct Scan {
     deadline: MonotonicTime,
     /// The page cannot end early before answered requests have taken this long.
     required_work: Duration,
-    work: Work,
+    /// The time that the answered requests would have taken without outages.
+    work: Duration,
     /// The time of the latest result, or of the start.
     progress_at: MonotonicTime,
     empty_range_count: usize,
@@ -82,7 +62,7 @@ impl Scan {
             request,
             deadline,
             required_work: Duration::ZERO,
-            work: Work::default(),
+            work: Duration::ZERO,
             progress_at: step.now,
             empty_range_count: 0,
             searched_ranges,
@@ -95,8 +75,14 @@ impl Scan {
 
     pub fn handle_result(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
         let duration = step.now - std::mem::replace(&mut self.progress_at, step.now);
-        if let Ok(GroupResponse::Page { execution_duration: Some(execution_duration), .. }) = result {
-            self.work.add_request(duration, execution_duration);
+        if let Ok(GroupResponse::Page { items, remainder, execution_duration: Some(execution_duration), .. }) = &result
+            && !self.has_required_work()
+        {
+            self.work += duration.min(*execution_duration);
+            // The requests of a search overlap, so `duration` is not their round trip.
+            if remainder.is_some() && self.searched_ranges.is_empty() {
+                self.work += estimate_round_trip(step, &request, items, duration.saturating_sub(*execution_duration));
+            }
         }
         match (request, result) {
             (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
@@ -137,7 +123,7 @@ impl Scan {
     }
 
     fn has_required_work(&self) -> bool {
-        self.work.estimate_duration() >= self.required_work
+        self.work >= self.required_work
     }
 
     fn should_end_early(&self, step: &Step<'_>) -> bool {

@@ -24,10 +24,13 @@ fn start_page(create_request: fn(ScanRequest, TryNumber) -> ClientRequest, direc
         let route = Route { range: create_range(index), group_id: GroupId(1 + u32::from(index % 3)), generation: 1 };
         fixture.router.insert_route(route, &fixture.map);
     }
-    let range = KeyRange { start: create_range(0).start, end: create_range(RANGE_COUNT - 1).end };
-    let request = ScanRequest { range, direction, max_item_count: 1_000, max_size_bytes: 1 << 20 };
-    fixture.submit_request(create_request(request, 1));
+    fixture.submit_request(create_request(create_scan_request(direction), 1));
     fixture
+}
+
+fn create_scan_request(direction: Direction) -> ScanRequest {
+    let range = KeyRange { start: create_range(0).start, end: create_range(RANGE_COUNT - 1).end };
+    ScanRequest { range, direction, max_item_count: 1_000, max_size_bytes: 1 << 20 }
 }
 
 /// Answers each round in reverse order, until the page is complete. The ranges that `has_item` selects have one item.
@@ -39,8 +42,16 @@ fn read_page(fixture: &mut Fixture, has_item: impl Fn(u16) -> bool) -> Page {
 fn read_delayed_page(
     fixture: &mut Fixture,
     has_item: impl Fn(u16) -> bool,
-    mut round_trips_ms: impl Iterator<Item = u64>,
+    round_trips_ms: impl Iterator<Item = u64>,
 ) -> Page {
+    try_read_delayed_page(fixture, has_item, round_trips_ms).unwrap()
+}
+
+fn try_read_delayed_page(
+    fixture: &mut Fixture,
+    has_item: impl Fn(u16) -> bool,
+    mut round_trips_ms: impl Iterator<Item = u64>,
+) -> Result<Page, ClientError> {
     loop {
         fixture.advance_time(round_trips_ms.next().unwrap());
         for sent in std::mem::take(&mut fixture.transport.requests).into_iter().rev() {
@@ -66,7 +77,8 @@ fn read_delayed_page(
             );
         }
         match fixture.take_response() {
-            Some(Ok(ClientResponse::Page(page))) => return page,
+            Some(Ok(ClientResponse::Page(page))) => return Ok(page),
+            Some(Err(error)) => return Err(error),
             Some(result) => panic!("result={result:?}"),
             None => {}
         }
@@ -157,9 +169,59 @@ fn test_query_over_a_link_that_is_always_slow_ends_with_the_items_so_far() {
     assert_eq!(page, Page { items: (0..10).map(create_item).collect(), is_limit_reached: true });
 }
 
+/// Returns a gateway that has served one Query without an outage.
+fn create_used_gateway() -> Fixture {
+    let mut fixture = start_page(ClientRequest::Query, Direction::Forward);
+    assert_eq!(read_delayed_page(&mut fixture, |_| true, std::iter::repeat(1)).items.len(), usize::from(RANGE_COUNT));
+    fixture
+}
+
+/// Returns the item count of a Query whose first requests take `round_trips_ms`, or `None` if it is refused.
+fn count_query_items(fixture: &mut Fixture, round_trips_ms: &[u64]) -> Option<usize> {
+    fixture.submit_request(ClientRequest::Query(create_scan_request(Direction::Forward), 1));
+    match try_read_delayed_page(fixture, |_| true, round_trips_ms.iter().copied().chain(std::iter::repeat(0))) {
+        Ok(page) => Some(page.items.len()),
+        Err(ClientError::Refused(_)) => None,
+        Err(error) => panic!("error={error:?}"),
+    }
+}
+
+#[test]
+fn test_outages_that_delay_every_reply_do_not_shorten_a_query() {
+    let mut fixture = create_used_gateway();
+    for idle_ms in [0, 3_000, 60_000] {
+        for round_trips_ms in [&[650; 6][..], &[400; 11]] {
+            fixture.advance_time(idle_ms);
+            let item_count = count_query_items(&mut fixture, round_trips_ms);
+            assert_eq!(item_count, Some(RANGE_COUNT.into()), "idle_ms={idle_ms}, round_trips_ms={round_trips_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn test_many_pauses_below_a_slow_round_trip_do_not_shorten_a_query() {
+    assert_eq!(count_query_items(&mut create_used_gateway(), &[190; 17]), Some(RANGE_COUNT.into()));
+}
+
+#[test]
+fn test_outages_do_not_shorten_the_first_query_of_a_gateway_that_has_served_other_requests() {
+    let mut fixture = start_page(ClientRequest::Scan, Direction::Forward);
+    read_delayed_page(&mut fixture, |_| false, std::iter::repeat(1));
+    assert_eq!(count_query_items(&mut fixture, &[400; 11]), Some(RANGE_COUNT.into()));
+}
+
+#[test]
+fn test_query_ends_with_the_items_so_far_once_its_links_have_stayed_slow() {
+    let mut fixture = create_used_gateway();
+    fixture.advance_time(60_000);
+    let item_counts = [(); 4].map(|()| count_query_items(&mut fixture, &[300; 20]));
+    assert_eq!(item_counts, [None, None, Some(10), Some(10)]);
+}
+
+/// These are the replies of a link that has always been slow, on which no retry would be complete.
 #[test]
 #[should_panic(expected = "known issue 615")]
-fn test_many_pauses_below_a_slow_round_trip_do_not_shorten_a_query() {
+fn test_outages_that_delay_every_reply_since_the_start_of_a_gateway_do_not_shorten_a_query() {
     let round_trips_ms = [190; 17].into_iter().chain(std::iter::repeat(0));
     let page = read_delayed_page(&mut start_page(ClientRequest::Query, Direction::Forward), |_| true, round_trips_ms);
     assert_eq!(page.items.len(), usize::from(RANGE_COUNT), "known issue 615");
