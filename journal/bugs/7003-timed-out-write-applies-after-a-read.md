@@ -32,7 +32,7 @@ The simulator used to stop judging late writes once any clock had frozen (bug 40
 | --- | --- |
 | Only a request that arrives within 1 s of the last output is a sample | The first proposal took the least difference of arrival and date. On a congested connection, that baseline contains the delay. |
 | Of several samples, the one that dates requests earliest counts, for a minute | An SDK can sign a request and then queue it, which would hide as much delay later. |
-| A refusal discards the sample and keeps the connection | The retry follows that response, so it needs no sample and becomes the next one. |
+| A refusal keeps the connection, and lets the next prompt request replace the sample | The retry follows that response, so it needs no sample. |
 | A second refusal without a sample closes the connection | A client that never retries, and writes rarely, would otherwise be refused for ever. |
 | A request with `X-Forwarded-For`, `Forwarded` or `Via` is exempt | A proxy's connection carries many clocks, and each retry can get another idle connection. The shipped configurations now add the header. |
 | The duration of the upload is allowed, up to one second for each 4 KB | A slow upload must still succeed. |
@@ -48,6 +48,9 @@ The independent test of the gateway found three faults in the first version.
 | An SDK signs a request before it connects. After a slow connect, that sample dated every later request too late. | The lag of a first request's date behind the node's clock is taken for the time of its connect, except for a declared retry. |
 
 The second version discarded such a sample instead. The independent test of the store and the gateway showed that a client with a clock 3 s behind, and a pool that rotates its connections, then failed every attempt.
+
+The third version still discarded the sample at a refusal. The independent test of the last fixes showed that such a pool then gives a later retry a connection without a sample, so a client whose clock was 10 s slow was refused twice.
+The sample now stays until another replaces it (`test_first_retry_of_a_client_with_a_slow_clock_succeeds_in_a_pool_that_rotates`). A connection that has never shown the client's present clock still refuses one attempt, because it cannot tell a retry from a delayed write.
 
 **Cost.** A write that follows a pause of its connection has up to 2.2 s less of its deadline. The first write on a connection that was opened 6 s earlier, and the first after a client's clock steps back, need one retry. Each request parses its date once more.
 

@@ -103,9 +103,10 @@ impl SendClock {
             sample.convert_date(unix_seconds)?.checked_sub(lag)
         });
         // A request that was signed long before it was sent, as in an SDK's queue, would date the others too late.
-        let is_preferred = self
-            .sample
-            .is_none_or(|sample| !sample.lag.is_zero() || sample.output_at + SAMPLE_LIFETIME < self.output_at)
+        let is_preferred = self.has_refused
+            || self
+                .sample
+                .is_none_or(|sample| !sample.lag.is_zero() || sample.output_at + SAMPLE_LIFETIME < self.output_at)
             || signed_at.is_some_and(|signed_at| signed_at + DATE_RESOLUTION > self.output_at);
         if is_preferred && first_byte_at <= self.output_at + MAX_SAMPLE_DELAY {
             let output_at = established_at.unwrap_or(self.output_at);
@@ -122,8 +123,8 @@ impl SendClock {
         if started_at + REQUEST_TIMEOUT > received_at {
             return DeadlineStart::At(started_at);
         }
-        // The client's clock may have stepped back. Its retry is then the next sample.
-        self.sample = None;
+        // The sample stays, because the retry can take another connection. If it follows on this one, it replaces the
+        // sample, since the client's clock may have stepped back.
         DeadlineStart::Expired { closes_connection: std::mem::replace(&mut self.has_refused, true) }
     }
 }

@@ -185,6 +185,23 @@ fn test_retry_of_a_client_with_a_slow_clock_succeeds_on_another_idle_connection(
 }
 
 #[test]
+fn test_first_retry_of_a_client_with_a_slow_clock_succeeds_in_a_pool_that_rotates() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut pool = [(); 3].map(|()| Client::new(&fixture));
+        for client in &mut pool {
+            client.clock_origin.1 -= Duration::from_secs(10);
+            assert_eq!(client.send_put(1, 0, 0).await, 200);
+        }
+        for write_index in 0..3 {
+            let first_status = pool[2 * write_index % 3].send_put(1, 7, 0).await;
+            let retry_status = pool[(2 * write_index + 1) % 3].send_put(2, 0, 0).await;
+            assert_eq!((first_status, retry_status), (400, 200), "write_index={write_index}");
+        }
+    });
+}
+
+#[test]
 fn test_connection_without_a_recent_sample_is_closed_and_refuses_no_write() {
     run_test(async {
         let fixture = Fixture::start_with_table().await;
