@@ -9,3 +9,15 @@
 **Test.** `test_haproxy_finds_the_busy_node_after_the_others_have_stopped`.
 
 **Cost.** A node whose connection fails once is out of the rotation until two checks pass, which takes a second.
+
+## The fallback servers delayed requests by 2 s
+
+**Found by** the independent test of the last fixes. With two of three nodes stopped, the third fails `/health`, and three of four requests took 2 s.
+
+**Cause.** The fallback servers had no check, so the stopped ones were never marked as down, and got most retries.
+
+**Fix.** They are a second backend, whose check is the TLS handshake. The finder proposed `/live`, but any node that accepts a connection is better than a 503 of the proxy. Without TLS, the finder's script then got 29,345 prompt answers in 6 s.
+
+**Test.** `test_haproxy_tries_no_stopped_node_while_the_last_one_fails_its_health_check`, with TLS. It fails with the previous file.
+
+**Cost.** Each node gets two more handshakes a second from each proxy.

@@ -232,6 +232,30 @@ def test_haproxy_uses_nodes_that_all_fail_their_health_check(tls_cluster, tmp_pa
         server.shutdown()
 
 
+def test_haproxy_tries_no_stopped_node_while_the_last_one_fails_its_health_check(tls_cluster, tmp_path):
+    health_checks = []
+
+    class UnreadyNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            health_checks.append(self.path)
+            self.send_error(503)
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_response(200)
+            self.end_headers()
+
+    with create_mock_node(tls_cluster, UnreadyNode) as server, socket.socket() as stopped_node:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        stopped_node.bind(("127.0.0.1", 0))
+        addresses = [f"127.0.0.1:{port}" for port in [stopped_node.getsockname()[1]] * 2 + [server.server_port]]
+        # Without that line, a request that tries a stopped node fails instead of being delayed.
+        with start_proxy("haproxy", tls_cluster, tmp_path, addresses, "option redispatch 1") as client:
+            wait_until(lambda: len(health_checks) >= 5, "the checks of all servers", 30)
+            assert [client.list_tables()["ResponseMetadata"]["HTTPStatusCode"] for _ in range(6)] == [200] * 6
+        server.shutdown()
+
+
 def test_signature_error_names_a_changed_host_header(tls_cluster, tmp_path):
     with (
         start_proxy(
