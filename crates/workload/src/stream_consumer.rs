@@ -1,9 +1,9 @@
 //! Consumes this process's share of the shards of the tables' streams, and measures the lag of each record.
 //!
-//! A record's lag is the time from the commit timestamp in its `eventID` until its page arrives. It therefore includes
-//! the offset between the clocks of the server and of this machine.
+//! A record's lag is the time from its commit until its page arrives. It therefore includes the offset between the wall
+//! clocks of the server and of this machine.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
@@ -42,6 +42,8 @@ struct Record<'a> {
 #[serde(rename_all = "PascalCase")]
 struct Change<'a> {
     sequence_number: &'a str,
+    /// In whole seconds of the server's wall clock.
+    approximate_creation_date_time: Option<f64>,
 }
 
 impl Record<'_> {
@@ -51,15 +53,35 @@ impl Record<'_> {
     }
 }
 
+/// Converts commit timestamps to the server's wall clock. They are from a hybrid clock, which each election moves ahead.
+#[derive(Default)]
+struct CommitClock {
+    /// The most by which a commit timestamp has followed the end of its record's second.
+    lead: Cell<Duration>,
+}
+
+impl CommitClock {
+    fn measure_lag(&self, record: &Record<'_>, arrival_time: Duration) -> Option<Duration> {
+        let commit_time = record.get_commit_time()?;
+        if let Some(unix_seconds) = record.dynamodb.approximate_creation_date_time {
+            let second_end = Duration::from_secs((unix_seconds as u64).saturating_add(1));
+            self.lead.update(|lead| lead.max(commit_time.saturating_sub(second_end)));
+        }
+        Some((arrival_time + self.lead.get()).saturating_sub(commit_time))
+    }
+}
+
 struct StreamConsumer<'a> {
     client: &'a Client,
     schedule: &'a Schedule,
+    commit_clock: CommitClock,
     summary: RefCell<StreamSummary>,
 }
 
 /// Reads the records that are written from now until the end of `schedule`.
 pub(crate) async fn consume_streams(client: &Client, schedule: &Schedule) -> Result<StreamSummary> {
-    let consumer = StreamConsumer { client, schedule, summary: RefCell::default() };
+    let consumer =
+        StreamConsumer { client, schedule, commit_clock: CommitClock::default(), summary: RefCell::default() };
     let tables = client.context.arguments.get_table_names();
     let streams = futures_util::future::try_join_all(tables.iter().map(|table| consumer.consume_stream(table)));
     if let Ok(result) = tokio::time::timeout_at(schedule.get_end().into(), streams).await {
@@ -135,8 +157,8 @@ impl StreamConsumer<'_> {
                     "shard={shard_id} has SequenceNumber={number} after {previous_number}"
                 );
                 previous_number = number;
+                let lag = self.commit_clock.measure_lag(record, arrival_time);
                 if is_measured {
-                    let lag = record.get_commit_time().map(|commit_time| arrival_time.saturating_sub(commit_time));
                     self.summary.borrow_mut().count_record(lag);
                 }
             }
@@ -146,5 +168,31 @@ impl StreamConsumer<'_> {
             next_iterator = page.next_shard_iterator;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_lag_omits_the_lead_of_the_commit_timestamps() {
+        const LAG_MS: u64 = 120;
+        let commit_clock = CommitClock::default();
+        for (start_ms, lead_ms) in [(100_000, 0), (102_000, 350), (104_000, 2_500)] {
+            let measure_lag = |unix_ms: u64| {
+                let text = json!({
+                    "eventID": format!("{}-1", (unix_ms + lead_ms) * 1_000_000),
+                    "dynamodb": { "SequenceNumber": "1", "ApproximateCreationDateTime": unix_ms / 1_000 },
+                })
+                .to_string();
+                let record: Record = serde_json::from_str(&text).unwrap();
+                commit_clock.measure_lag(&record, Duration::from_millis(unix_ms + LAG_MS)).unwrap().as_millis() as u64
+            };
+            let lags_ms = Vec::from_iter((start_ms..start_ms + 2_000).map(measure_lag));
+            // The last record of a second shows the lead.
+            let is_exact = lags_ms[1_000..].iter().all(|lag_ms| LAG_MS.abs_diff(*lag_ms) <= 1);
+            assert!(is_exact, "lead_ms={lead_ms}, lag_ms={}", lags_ms[1_000]);
+        }
     }
 }
