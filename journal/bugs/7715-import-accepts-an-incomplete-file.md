@@ -8,6 +8,15 @@ A file that was replaced during its import gave a mixture of both versions witho
 **Fix.** An empty compressed file fails the import. A task compares the size and the ETag or modification time of its file before and after it reads it. The state `import-files` has a checksum of the listed names and sizes, so a run that follows an interrupted one fails if they differ.
 The files of an export keep the checksums of its manifest instead. Modification times are not compared across nodes, because each can have its own copy of a directory.
 
-**Cost.** Two more requests for each file. **What remains.** A replacement of exactly the same size, between an interrupted task and its repetition, can leave the rows of both versions.
+**Cost.** Two more requests for each file.
+
+## A replacement of the same size
+
+That fix missed a replacement of exactly the same size between an interrupted task and its repetition. The simulator showed it: the import succeeded with the rows of both versions.
+
+**Fix** (`jobs/import/file_checksum.rs`). Before a task stores the rows of a part of its file, it saves the size and the checksum of all that it has read in the job's staging table. A repetition fails the import if it has another checksum at that size.
+Comparing modification times would fail an import from equal copies on several nodes, and a checksum of the whole file would need a second read.
+
+**Cost.** An import of files creates one more hidden table. Each file takes one more read, and each part one more write. **What remains.** A file that is replaced and then put back, with an interruption under each version. Tasks on nodes of release 0.2.0 save no checksum.
 
 **Tests.** `file_imports.rs` in `crates/sim/src/backup/tests/`.

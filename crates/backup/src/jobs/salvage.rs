@@ -53,8 +53,7 @@ pub(crate) struct StagedSalvage {
 
 impl StagedSalvage {
     pub async fn create_table(host: &impl Host, job_id: u64) -> Result<Self> {
-        let name = StoredTableName::Loading { job_id, final_name: STAGING_TABLE_NAME }.format_name();
-        let table_id = create_system_table(host, &name).await?.id;
+        let table_id = create_system_table(host, &format_staging_table_name(job_id)).await?.id;
         Ok(Self { table_id, ..Self::default() })
     }
 
@@ -91,6 +90,11 @@ impl StagedSalvage {
         };
         stream::iter(0..self.token_batch_count).map(load_batch).buffer_unordered(READ_CONCURRENCY).try_collect().await
     }
+}
+
+/// Returns the name of the table for the records of a job. It is deleted after the job's end.
+pub(super) fn format_staging_table_name(job_id: u64) -> String {
+    StoredTableName::Loading { job_id, final_name: STAGING_TABLE_NAME }.format_name()
 }
 
 fn format_table_record_name(index: u64) -> String {

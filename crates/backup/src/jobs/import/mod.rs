@@ -2,13 +2,16 @@
 
 mod csv_rows;
 mod decoder;
+mod file_checksum;
 pub(crate) mod incremental;
 pub(crate) mod task;
 
+use crate::cluster::requests::create_system_table;
 use crate::cluster::state::{StoredState, open_state_table};
 use crate::jobs::dynamodb_format::{DataFile, ExportKind, is_export_directory, read_export};
 use crate::jobs::job::{JobKind, Progress};
 use crate::jobs::loading::{NewTable, spread_table};
+use crate::jobs::salvage::format_staging_table_name;
 use crate::jobs::task::JobTask;
 use crate::{Archive, ArchiveEntries, BackupError, Host, JobStatus, Location, ObjectInfo, Result};
 use coppicedb_model::{KeySchema, TableId};
@@ -156,6 +159,10 @@ pub(crate) async fn import_table(
     progress: &Progress,
 ) -> Result<()> {
     let (files, _) = list_source_files(host, source, format).await?;
+    if *format != ImportFormat::Export {
+        // It comes first, so that each map with the hidden table has it too.
+        create_system_table(host, &format_staging_table_name(job_id)).await?;
+    }
     let table_id = table.create_hidden(host, job_id).await?;
     check_files_unchanged(host, source, table_id, &files).await?;
     let size_bytes: u64 = files.iter().map(|(object, _)| object.size_bytes).sum();

@@ -3,6 +3,7 @@
 use super::CsvOptions;
 use super::csv_rows::CsvRows;
 use super::decoder::{FileDecoder, Record, Syntax};
+use super::file_checksum::FileChecksum;
 use super::incremental::Fence;
 use crate::jobs::dynamodb_format::{DataFile, create_file_error};
 use crate::jobs::loading::{build_loaded_item, load_items};
@@ -100,10 +101,17 @@ impl ImportFileTask {
         if version.is_some() && size_bytes == 0 && decoder.is_compressed() {
             return Err(create_file_error(name, "the compressed file is truncated to size_bytes=0"));
         }
+        let mut checksum =
+            if version.is_some() { FileChecksum::load_checksum(host, table_id, name).await? } else { None };
         for offset in (0..size_bytes).step_by(step_bytes) {
             let end = size_bytes.min(offset + step_bytes as u64);
             decoder.input = archive.get_object(name, Some(offset..end)).await?;
             if decoder.input.len() as u64 != end - offset {
+                return Err(create_change_error());
+            }
+            if let Some(checksum) = &mut checksum
+                && !checksum.check_part(host, &decoder.input).await?
+            {
                 return Err(create_change_error());
             }
             decoder.is_last_input = end == size_bytes;

@@ -82,3 +82,34 @@ fn test_file_that_is_replaced_during_its_import_fails_it() {
         });
     }
 }
+
+#[test]
+fn test_repeated_task_fails_only_if_its_file_has_other_content_of_the_same_size() {
+    const CONTENT: &str = "pk,sk\n1,0\n2,0\n";
+    for new_content in [CONTENT, "pk,sk\n3,0\n4,0\n"] {
+        run_test(async move |check| {
+            check.put_file("players.csv", CONTENT);
+            // The task has stored its rows when it describes the file after its read.
+            let (has_read, has_stored) = (Cell::new(false), Rc::new(Cell::new(false)));
+            let flag = has_stored.clone();
+            check.intercept_requests(move |method, name| {
+                let is_last_request = name == "players.csv" && has_read.replace(method == "GET");
+                Ok(Duration::from_secs(if is_last_request && !flag.replace(true) { 60 } else { 0 }))
+            });
+            check.start_file_import("players.csv").await?;
+            while !has_stored.get() {
+                check.simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            check.restart_cluster(|| check.put_file("players.csv", new_content)).await;
+            if new_content == CONTENT {
+                check.wait_for_job().await?;
+                check.check_items("players", &[1, 2]).await?;
+            } else {
+                check.check_import_failure("changed during the import").await?;
+            }
+            check.sleep_seconds(10).await;
+            ensure!(!check.has_hidden_tables(), "the import has left a hidden table");
+            Ok(())
+        });
+    }
+}
