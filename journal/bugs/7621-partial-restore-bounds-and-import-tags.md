@@ -12,11 +12,18 @@ The exception is `--table` on the cluster that writes the restored history. It h
 **Not taken.** Matching a token's commit timestamp with the restored changes would be exact for most tokens, but a renewed or scanned token has no change in the log that is read.
 Reading only the ledger's blocks through the log's index was built, and removed: a test of restarts in each phase could no longer reach that phase.
 
-**Cost.** Such a restore reads the last ten minutes of the log once more. **What remains.** After `recover-group` has lost tokens, `--table` on the same cluster and history does not bring them back.
+**Cost.** Such a restore reads the last ten minutes of the log once more.
 
-**A regression that is kept.** The independent test of the guards stopped and started a backup, which begins a new history, and then restored one table to a time before the stop. That loaded expired tokens, and another table's transaction that reused one got 200 without applying.
-The cluster does not know whether it has had the tokens of an earlier history, since a rollback begins a new one too. Loading none beside other tables would bring the duplicated trade back, which needs only an ordinary retry, whereas this needs an equal transaction that reuses a token.
-`test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_cluster` is expected to fail.
+**That exception was too wide and too narrow.** After `recover-group` had lost tokens, `--table` did not bring them back. And the independent test of the guards stopped and started a backup, which begins a new history, and restored one table to a time before the stop.
+That loaded expired tokens, and another table's transaction that reused one got 200 without applying. Both came from taking the name of the history for the fact that matters, which is whether the cluster has kept the point's tokens.
+
+**The second fix** (`has_cluster_kept_tokens`) states that fact in two parts.
+
+- The cluster's state has passed through the point. A replicated list has the last point of each of up to 256 earlier histories. A rollback also begins a new history, but it undoes the list's entries together with the tokens.
+- No group was recovered since. Each group says whether it ever was. A recovery has no time, so it counts as later, unless the running backup's log of that group has had no gap since the point.
+
+**What remains.** After a recovery, `--table` to a time before it loads the tokens as a restore of all tables does, expired ones included. So it does to any time of a backup that has stopped, and to a history that release 0.2.0 has replaced.
+A recovered group that was retired since goes unnoticed.
 
 ## One clock shifted both bounds
 
@@ -38,6 +45,6 @@ The condition is a new message, so it applies from format version 10 on.
 
 ## Tests
 
-`test_restore_of_one_table_loads_the_tokens_except_on_their_own_cluster`, `test_bounds_hold_although_the_coordinators_clock_is_off_by_less_than_a_second`,
+`test_restore_of_one_table_loads_the_tokens_except_on_their_own_cluster` and the three after it, `test_bounds_hold_although_the_coordinators_clock_is_off_by_less_than_a_second`,
 `test_readings_for_a_backup_have_a_fraction_of_a_second_from_format_version_10_on` and `test_late_update_of_a_deposed_coordinator_does_not_set_the_import_time_back`.
 `test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second` required an upper bound that was a second late. It now requires both bounds within 100 ms of the right time.

@@ -192,7 +192,7 @@ impl Simulation {
     }
 
     /// Repeats the operator's commands until every group has a leader, and returns the reports of all that were recovered.
-    async fn recover_groups(&self, lost_nodes: LostNodes) -> Result<Vec<RecoveredGroup>> {
+    pub(crate) async fn recover_groups(&self, lost_nodes: LostNodes) -> Result<Vec<RecoveredGroup>> {
         let machines = self.get_world().list_data_machines().into_iter();
         let remaining_addresses =
             BTreeSet::from_iter(machines.filter(|machine| !lost_nodes.contains_key(machine)).map(build_address));

@@ -4,6 +4,7 @@ use crate::archiving::backup_state::{BACKUP_STATE_NAME, Backup, SETTINGS_STATE_N
 use crate::archiving::gaps::{Gap, GapCause, list_gaps};
 use crate::archiving::history::{create_marker, find_later_manifest, has_other_history, list_own_markers};
 use crate::archiving::identities::list_peer_addresses;
+use crate::archiving::own_histories::record_earlier_history;
 use crate::archiving::pending_start::try_commit_start;
 use crate::archiving::task::ArchivingTask;
 use crate::cluster::requests::{delete_table, fetch_table, list_data_groups, read_timestamp, wait_for_map};
@@ -198,5 +199,8 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         error => error,
     })?;
     backup.record_running_nodes(host).await;
+    if let Some(stopped_backup) = &state.value {
+        record_earlier_history(host, stopped_backup).await?;
+    }
     try_commit_start(host, state, backup).await
 }

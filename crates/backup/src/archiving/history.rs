@@ -8,6 +8,7 @@
 
 use crate::archiving::backup_state::Backup;
 use crate::archiving::identities::{NodeChange, list_peer_addresses};
+use crate::archiving::own_histories::record_earlier_history;
 use crate::cluster::requests::call_archive;
 use crate::format::listing::list_own_objects;
 use crate::format::manifest::{MANIFEST_DIRECTORY, MARKER_DIRECTORY, Manifest, ObjectNames, parse_name_numbers};
@@ -234,6 +235,10 @@ async fn is_log_continuous(host: &impl Host, backup: &Backup) -> Result<bool> {
 /// at the last manifest if `keeps_manifests` is set, which makes the pending points restorable, and else at a new base.
 async fn start_new_chain(host: &impl Host, backup: &mut Backup, keeps_manifests: bool) -> Result<()> {
     let name = create_marker(host, &host.open_archive(&backup.destination)?, &backup.destination.url).await?;
+    // Otherwise the disks can be from different moments, and lack what the last point has.
+    if keeps_manifests {
+        record_earlier_history(host, backup).await?;
+    }
     let previous = std::mem::take(backup);
     *backup = if keeps_manifests {
         Backup { name, has_other_writer: false, is_possible_copy: false, scan: None, ..previous }

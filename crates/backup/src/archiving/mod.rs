@@ -8,6 +8,7 @@ pub(crate) mod gaps;
 mod history;
 pub(crate) mod identities;
 pub(crate) mod lease_expiry;
+pub(crate) mod own_histories;
 pub(crate) mod pending_start;
 pub(crate) mod points;
 mod retention;

@@ -311,7 +311,7 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
     // A token stands for the tables of the original names.
     let token_result = match kind {
         JobKind::Restore { point, table_suffix, scope, .. }
-            if table_suffix.is_empty() && (scope.has_all_tables() || !point.is_from_own_history(host).await?) =>
+            if table_suffix.is_empty() && (scope.has_all_tables() || !point.has_cluster_kept_tokens(host).await?) =>
         {
             let load_tokens = async |progress: &Progress| {
                 retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase).await).await

@@ -5,10 +5,13 @@
 //! can be behind the points, so only an exchange of clocks shows that.
 
 use crate::archiving::backup_state::load_backup;
+use crate::archiving::own_histories::is_own_point;
+use crate::archiving::rounds::mark_log;
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
-use crate::cluster::requests::create_response_error;
+use crate::cluster::fanout::stagger_call;
+use crate::cluster::requests::{call_group, create_response_error, list_data_groups};
 use crate::format::block::{Block, divide_into_batches, read_blocks, sum_block_bytes};
-use crate::format::manifest::{ChainLink, RestorePoint, read_manifest_chain};
+use crate::format::manifest::{ChainLink, Manifest, RestorePoint, read_manifest_chain};
 use crate::jobs::histories::parse_history_id;
 use crate::jobs::job::Progress;
 use crate::jobs::loading::{select_chunk_bytes, send_load};
@@ -17,8 +20,10 @@ use crate::jobs::task::JobTask;
 use crate::{Archive, BackupError, Host, Result};
 use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, TOKEN_LIFETIME, Timestamp, decode, iterate_stored,
+    ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, GroupCommand, GroupId, GroupRequest, GroupResponse,
+    RecoveryProgress, TOKEN_LIFETIME, Timestamp, decode, iterate_stored,
 };
+use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
@@ -135,14 +140,41 @@ impl RestoreTokensTask {
     }
 }
 
+/// Returns the data groups that have ever been recovered from one replica.
+async fn list_recovered_groups(host: &impl Host) -> Result<Vec<GroupId>> {
+    let read_recovery = async |group_id| {
+        let request = GroupRequest::Command(GroupCommand::ReadRecovery);
+        let Some(GroupResponse::Internal(payload)) = call_group(host, Some(group_id), request).await? else {
+            return Err(create_response_error());
+        };
+        let progress: RecoveryProgress = decode(&payload).map_err(|_| create_response_error())?;
+        Ok((progress != RecoveryProgress::Absent).then_some(group_id))
+    };
+    let group_ids = list_data_groups(&host.get_map()).into_iter().enumerate();
+    let results = try_join_all(group_ids.map(|(index, id)| stagger_call(host, index, read_recovery(id)))).await?;
+    Ok(results.into_iter().flatten().collect())
+}
+
 impl ArchivedPoint {
-    /// Returns whether this cluster has archived the point, and so has its tokens or has let them expire. To load them again
-    /// would refuse the other tables' transactions that reuse an expired one.
-    pub(crate) async fn is_from_own_history(&self, host: &impl Host) -> Result<bool> {
-        Ok(load_backup(host).await?.is_some_and(|backup| {
-            backup.name == parse_history_id(&self.manifest_name)
-                && backup.latest_point.is_some_and(|latest| self.point.timestamp <= latest.timestamp)
-        }))
+    /// Returns whether this cluster still has the tokens of the point, or has let them expire. To load them again would
+    /// refuse the other tables' transactions that reuse an expired one.
+    pub(crate) async fn has_cluster_kept_tokens(&self, host: &impl Host) -> Result<bool> {
+        let Some(backup) = load_backup(host).await? else { return Ok(false) };
+        if !is_own_point(host, &backup, parse_history_id(&self.manifest_name), self.point.timestamp).await? {
+            return Ok(false);
+        }
+        for group_id in list_recovered_groups(host).await? {
+            // A recovery has no time, but it leaves a gap in the log of a running backup.
+            let manifest = Manifest::read_object(&host.open_archive(&self.source)?, &self.manifest_name).await?;
+            let position = manifest.positions.get(&group_id);
+            let Some(position) = position.filter(|position| position.epoch == backup.epoch) else { return Ok(false) };
+            if !backup.is_running(&host.get_map())
+                || mark_log(host, backup.epoch, group_id, None).await?.end.gap_count != position.gap_count
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Loads the tokens that were unexpired at this point.

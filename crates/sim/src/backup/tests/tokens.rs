@@ -376,7 +376,6 @@ fn test_restore_of_one_table_loads_the_tokens_except_on_their_own_cluster() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 621")]
 fn test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_cluster() {
     run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
         check.send_trade(1, 1).await?;
@@ -391,6 +390,78 @@ fn test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_clust
         check.execute_request(request).await?;
         check.wait_for_job().await?;
         check.send_trade(1, 11).await?;
-        check.check_items(TABLE_NAME, &[1, 11]).await.map_err(|error| error.context("known issue 621"))
+        check.check_items(TABLE_NAME, &[1, 11]).await
+    });
+}
+
+impl BackupCheck {
+    /// Commits a trade with the token 1, archives it, and loses it in a recovery. Returns a second that has it.
+    async fn lose_archived_trade(&self) -> Result<u64> {
+        self.simulation.get_world().stop_process(2, Termination::PowerLoss);
+        self.sleep_seconds(5).await;
+        while self.send_trade(1, 1).await.is_err() {}
+        let traded_at = self.pass_second().await;
+        self.wait_until_archived().await?;
+        // The group with the backup's state stands for one that keeps its quorum, so the history continues.
+        self.start_outage();
+        self.sleep_seconds(10).await;
+        let (backup_state, last_name) = (self.copy_state("backup").await?, self.list_manifests().pop());
+        let mut lost_nodes = std::collections::BTreeMap::new();
+        for index in 0..2 {
+            let mut world = self.simulation.get_world();
+            lost_nodes.extend(world.machines[index].node_id.map(|node_id| (index, node_id)));
+            world.stop_process(index, Termination::PowerLoss);
+            world.erase_disk(index);
+            world.start_process(index);
+        }
+        self.simulation.get_world().start_process(2);
+        self.simulation.recover_groups(lost_nodes).await?;
+        self.simulation.write_item(backup_state).await?;
+        self.restart_cluster(|| self.intercept_requests(|_, _| Ok(Duration::ZERO))).await;
+        self.wait_until_archived().await?;
+        let get_history = |name: Option<String>| Some(name?.split('/').nth(1)?.to_owned());
+        ensure!(get_history(self.list_manifests().pop()) == get_history(last_name), "a new history has begun");
+        Ok(traded_at)
+    }
+
+    async fn restore_one_table(&self, unix_seconds: u64) -> Result<()> {
+        let mut request = super::partial_restores::build_partial_restore(&[TABLE_NAME], &[], "");
+        if let Request::Restore { time, .. } = &mut request {
+            *time = Some(unix_seconds);
+        }
+        self.execute_request(request).await?;
+        self.wait_for_job().await.map(drop)
+    }
+}
+
+#[test]
+fn test_restore_of_one_table_brings_back_the_tokens_that_a_recovery_has_lost() {
+    for restarts_backup in [false, true] {
+        run_test(async move |check| {
+            let traded_at = check.lose_archived_trade().await?;
+            if restarts_backup {
+                check.execute_request(Request::BackupStop).await?;
+                check.start_backup(LONG_RETENTION_SECONDS).await?;
+            }
+            check.delete_table(TABLE_NAME).await?;
+            check.restore_one_table(traded_at).await?;
+            check.send_trade(1, 11).await?;
+            check.check_items(TABLE_NAME, &[1]).await
+        });
+    }
+}
+
+#[test]
+fn test_restore_of_one_table_revives_no_token_from_after_a_recovery() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.lose_archived_trade().await?;
+        check.send_trade(2, 2).await?;
+        let traded_at = check.pass_second().await;
+        check.wait_until_archived().await?;
+        check.delete_table(TABLE_NAME).await?;
+        check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+        check.restore_one_table(traded_at).await?;
+        check.send_trade(2, 12).await?;
+        check.check_items(TABLE_NAME, &[2, 12]).await
     });
 }
