@@ -12,4 +12,15 @@
 
 **Cost.** UpdateTable of an index takes a few rounds of marks, and 2 s while a group is unavailable.
 
-**What remains.** A leader that gets no map for over 2 s and still gets writes can judge them by the previous indexes. Closing that needs the feed version in each write, which is a new message.
+## A group that is cut off for over 2 s
+
+UpdateTable then reported the table as `ACTIVE`, although that group still judged writes by the previous indexes.
+
+**A wrong guess** was that the feed version in each write would close this. Every frame already has its sender's map version, and a node that sees a newer one fetches it. So a leader stays behind only if its gateways are cut off with it,
+and then no message has the change. Such a group must keep serving, because writes are promised to go on without the controller. Failing UpdateTable instead would let one lost group block the deletion of any index.
+
+**Fix.** The table is `UPDATING` until every group has the change, as it is for a stream. The hidden table of a deleted index names its table in a tag, so no other table's status changes, and no format does.
+
+**Tests.** `test_index_change_is_pending_until_every_group_has_it` and `test_table_is_updating_while_a_group_may_check_writes_against_a_deleted_index`.
+
+**Cost.** DescribeTable looks at each table of the map. A node whose map lags shows `UPDATING` for that long. **What remains.** A client that does not wait for `ACTIVE` can still meet the previous indexes. A controller of release 0.2.0 sets no tag.

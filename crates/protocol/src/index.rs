@@ -1,6 +1,6 @@
 //! The secondary indexes of a table, as its settings store them.
 
-use crate::{TableRecord, TableSettings, is_valid_table_name};
+use crate::{ClusterMap, TableKind, TableRecord, TableSettings, is_valid_table_name};
 use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,26 @@ pub struct IndexRecord {
     pub feed_id: TableId,
     /// The feed can lack the entries of items that were written before it existed, so it must not be read.
     pub is_backfilling: bool,
+}
+
+/// The tag of a deleted index's hidden table, with the id of the indexed table. Its feed no longer has a record.
+pub const INDEXED_TABLE_TAG: &str = "coppice:indexed-table";
+
+impl ClusterMap {
+    /// Returns whether some group may check writes against other indexes than those of `table`, which can be from a later map.
+    pub fn has_pending_index_change(&self, table: &TableRecord) -> bool {
+        let (indexes, table_id) = (&table.settings.indexes, table.id.0.to_string());
+        let has_started = |feed_id| self.feeds.get_feed(feed_id).is_some_and(|feed| feed.start.sequence.is_some());
+        let is_listed = |feed_id| indexes.iter().any(|index| index.feed_id == feed_id);
+        let is_deleted_index = |hidden_table: &TableRecord| {
+            hidden_table.get_kind() == TableKind::Feed
+                && hidden_table.settings.tags.get(INDEXED_TABLE_TAG) == Some(&table_id)
+        };
+        indexes.iter().any(|index| index.is_backfilling && !has_started(index.feed_id))
+            || self.feeds.iterate_table_feeds(table.id).any(|feed| feed.get_stream().is_none() && !is_listed(feed.id))
+            // A hidden table stays in the map until every group has logged its deletion.
+            || self.tables.values().any(|other| other.is_deleting && is_deleted_index(other))
+    }
 }
 
 impl IndexRecord {

@@ -44,6 +44,7 @@ impl<B: Backend> Call<'_, B> {
         let warm_throughput = settings.warm_throughput.unwrap_or_default();
         let status = match record.is_deleting {
             true => "DELETING",
+            false if self.server.backend.get_cluster_map().has_pending_index_change(record) => "UPDATING",
             false if self.is_stream_changing(record).await => "UPDATING",
             false => "ACTIVE",
         };

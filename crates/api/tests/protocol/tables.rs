@@ -2,7 +2,9 @@
 
 use crate::client::{Fixture, TABLE, build_key, build_table_definition, merge_objects, run_test};
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClientError, ClientRequest, ClusterMap, TableRecord, format_feed_table_name};
+use coppicedb_protocol::{
+    ClientError, ClientRequest, ClusterMap, INDEXED_TABLE_TAG, TableRecord, format_feed_table_name,
+};
 use serde_json::json;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -194,5 +196,26 @@ fn test_index_deletion_returns_once_every_group_has_it() {
         };
         let (result, ()) = tokio::join!(delete_index, finish_deletion);
         assert!(matches!(result, (200, 700..800)), "result={result:?}");
+    });
+}
+
+#[test]
+fn test_table_is_updating_while_a_group_may_check_writes_against_a_deleted_index() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.freeze_map();
+        let feed_id = TableId(1_000);
+        let change_map = |change: &dyn Fn(&mut ClusterMap)| change(fixture.stale_map.borrow_mut().as_mut().unwrap());
+        change_map(&|map| {
+            let mut table = (**map.tables.values().find(|table| table.name == TABLE).unwrap()).clone();
+            table.settings.tags.insert(INDEXED_TABLE_TAG.into(), table.id.0.to_string());
+            let hidden_table =
+                TableRecord { id: feed_id, name: format_feed_table_name(feed_id), is_deleting: true, ..table };
+            map.tables.insert(feed_id, hidden_table.into());
+        });
+        let describe_table = async || fixture.call_table("DescribeTable", json!({})).await.body;
+        assert_eq!(describe_table().await["Table"]["TableStatus"], "UPDATING");
+        change_map(&|map| drop(map.tables.remove(&feed_id)));
+        assert_eq!(describe_table().await["Table"]["TableStatus"], "ACTIVE");
     });
 }

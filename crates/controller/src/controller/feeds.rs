@@ -8,8 +8,8 @@ use super::Controller;
 use crate::versioned_map::Record;
 use coppicedb_model::{KeyAttribute, KeyPosition, KeyRange, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
-    FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, IndexRecord, LeaderContext, TableRecord, TableSettings,
-    Timestamp, WarmThroughput, format_feed_table_name,
+    FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, INDEXED_TABLE_TAG, IndexRecord, LeaderContext, TableRecord,
+    TableSettings, Timestamp, WarmThroughput, format_feed_table_name,
 };
 use std::sync::Arc;
 
@@ -65,7 +65,11 @@ impl Controller {
     }
 
     pub(super) fn delete_feed(&mut self, feed_id: TableId) {
-        let hidden_table = (*self.state.get_map().tables[&feed_id]).clone();
+        let map = self.state.get_map();
+        let mut hidden_table = (*map.tables[&feed_id]).clone();
+        if let Some(feed) = map.feeds.get_feed(feed_id).filter(|feed| feed.get_stream().is_none()) {
+            hidden_table.settings.tags.insert(INDEXED_TABLE_TAG.into(), feed.definition.table_id.0.to_string());
+        }
         self.state.put_table(TableRecord { is_deleting: true, ..hidden_table });
         self.state.put_record(Record::Feed(feed_id, None));
         // A later leader with an older map would otherwise report the feed as complete.

@@ -1,7 +1,7 @@
 //! The table catalog.
 
 use crate::*;
-use coppicedb_model::TableId;
+use coppicedb_model::{IndexProjection, IndexSchema, TableId};
 
 fn list_names(cluster: &mut Cluster, after: Option<&str>, limit: u32) -> Vec<String> {
     match cluster.run_catalog(1, CatalogRequest::List { after: after.map(Into::into), limit }) {
@@ -155,6 +155,38 @@ fn test_response_to_an_oversized_change_is_small() {
     create_table(&mut cluster, "inventory");
     let response = change_table(&mut cluster, 200, TableChange::DeleteIndex("x".repeat(2 << 20)));
     assert!(matches!(response, CatalogResponse::IndexNotFound(name) if name.len() <= 2_048));
+}
+
+#[test]
+fn test_index_change_is_pending_until_every_group_has_it() {
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
+    create_table(&mut cluster, "inventory");
+    let other_table = create_table(&mut cluster, "players");
+    let hash_attributes = vec![KeyAttribute { name: "price".into(), key_type: KeyType::Number }];
+    let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly };
+    let earlier_map = cluster.get_agent(0).get_map().clone();
+    let creation = TableChange::CreateIndex(IndexRecord::new("offers".into(), schema, false));
+    let CatalogResponse::Table(table) = change_table(&mut cluster, 200, creation) else { panic!("creation failed") };
+    assert!(earlier_map.has_pending_index_change(&table));
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.get_agent(0).get_map().has_pending_index_change(&table));
+    let feed_version = cluster.get_agent(0).get_map().feeds.version;
+    let (start, end) = (Timestamp(1), Timestamp(1));
+    cluster.run_catalog(0, CatalogRequest::CompleteFeedBarriers { feed_version, start, end });
+    cluster.run_for(Duration::from_secs(5));
+    assert!(!cluster.get_agent(0).get_map().has_pending_index_change(&table));
+
+    let (feed_id, deletion) = (table.settings.indexes[0].feed_id, TableChange::DeleteIndex("offers".into()));
+    let CatalogResponse::Table(table) = change_table(&mut cluster, 201, deletion) else { panic!("deletion failed") };
+    let mut has_seen_deletion = false;
+    cluster.run_until(Duration::from_secs(30), |cluster| {
+        let map = cluster.get_agent(0).get_map();
+        let Some(hidden_table) = map.tables.get(&feed_id) else { return true };
+        has_seen_deletion |= hidden_table.is_deleting;
+        assert!(map.has_pending_index_change(&table) && !map.has_pending_index_change(&other_table));
+        false
+    });
+    assert!(has_seen_deletion && !cluster.get_agent(0).get_map().has_pending_index_change(&table));
 }
 
 #[test]
