@@ -254,7 +254,8 @@ fn test_asynchronous_prefetches_cache_each_value_and_leave_damaged_and_large_blo
     let numbers: Vec<u32> = (100..1_100).step_by(50).collect();
     for job_numbers in numbers.chunks(2).chain([&[DAMAGED_KEY][..]]) {
         let keys: Vec<_> = job_numbers.iter().map(|number| Key::copy_from_slice(&number.to_be_bytes())).collect();
-        assert!(opened.storage.prefetch_values(SPACE, &mut keys.iter(), (0, 0)));
+        // The filters exclude the keys that were never written.
+        assert_eq!(opened.storage.prefetch_values(SPACE, &mut keys.iter(), (0, 0)), job_numbers[0] < 1_000);
     }
     let mut blocking_jobs: Vec<_> = opened.storage.take_prefetch_jobs().collect();
     let (job_count, mut events) = (blocking_jobs.len(), Vec::new());

@@ -47,6 +47,8 @@ const MAX_USE_COUNT: u8 = 4;
 const UNREAD_PASS_COUNT: u8 = 4;
 /// The processor detects the sequential read of the rest of a value by itself.
 const PRELOADED_VALUE_BYTES: usize = 256;
+/// The number of evictions that a load from memory can overlap.
+const PRELOAD_DISTANCE: usize = 2;
 
 /// Repeats the hash, so that a rehash does not read every slot.
 struct TableEntry {
@@ -426,6 +428,7 @@ impl ItemCache {
 
     fn end_oldest_probation(&mut self) {
         let Some(mut candidate) = self.probation.pop_candidate() else { return };
+        self.preload_candidates();
         let index = candidate.slot_index as usize;
         let Some(slot) = self.slots.get(index).filter(|slot| slot.hash == candidate.hash) else { return };
         if slot.use_count == MAX_USE_COUNT || self.popularity.is_popular(&slot.key) {
@@ -437,6 +440,18 @@ impl ItemCache {
         } else {
             self.remove_slot(index);
             self.probation.add_ghost(candidate.hash);
+        }
+    }
+
+    /// Starts to load what the next evictions from the probation queue need: first a slot, and later what it refers to.
+    fn preload_candidates(&self) {
+        if let Some(candidate) = self.probation.get_candidate(2 * PRELOAD_DISTANCE) {
+            self.slots.preload_slot(candidate.slot_index as usize);
+        }
+        let Some(candidate) = self.probation.get_candidate(PRELOAD_DISTANCE) else { return };
+        if let Some(slot) = self.slots.get(candidate.slot_index as usize) {
+            self.slots.preload_position(candidate.slot_index as usize);
+            self.popularity.preload_bucket(&slot.key);
         }
     }
 

@@ -232,6 +232,10 @@ pub trait Engine: EngineReader {
     fn get_values(&self, keys: &[(SpaceId, &[u8])]) -> Vec<Result<Option<Bytes>, StorageError>> {
         keys.iter().map(|(space, key)| self.get(*space, key)).collect()
     }
+    /// Returns false only if [`Self::get`] would return `None`. It does not read the disk.
+    fn may_contain(&self, _: SpaceId, _: &[u8]) -> bool {
+        true
+    }
     /// Like [`Self::get`], but leaves each read of the disk to the caller. No later checkpoint affects the result.
     fn start_lookup(&self, _: SpaceId, _: &[u8]) -> LookupStep {
         LookupStep::MustBlock

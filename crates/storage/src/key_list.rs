@@ -3,7 +3,7 @@
 //! A list is one byte string, so the item cache stores it like a value: the number of ranges, the start and the end of
 //! each, and then the keys, each after its length. Ranges and keys are in ascending order, and no two ranges touch.
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, get_next_key};
 use smallvec::SmallVec;
 
@@ -14,6 +14,8 @@ pub(crate) const MAX_VALUE_BYTES: usize = 512 << 10;
 
 /// A list has no more ranges. Each sort key condition, and each end that queries with a limit start at, can need one.
 const MAX_RANGE_COUNT: usize = 8;
+/// The size of a shared chunk of values, unless one value is larger.
+const CHUNK_BYTES: usize = 32 << 10;
 
 pub(crate) type RangeEntries = Vec<(Key, Bytes)>;
 
@@ -29,6 +31,8 @@ pub(crate) struct RangeCollector<'a> {
     direction: Direction,
     /// `None` once the scan has exceeded a limit.
     entries: Option<RangeEntries>,
+    /// The unused end of the last chunk, or `None` if each value has its own allocation.
+    chunk: Option<BytesMut>,
     value_bytes: usize,
     is_stopped: bool,
 }
@@ -36,7 +40,13 @@ pub(crate) struct RangeCollector<'a> {
 impl<'a> RangeCollector<'a> {
     pub fn new(range: &'a KeyRange, direction: Direction) -> Self {
         let entries = find_shared_position(range).map(|_| Vec::new());
-        Self { range, direction, entries, value_bytes: 0, is_stopped: false }
+        Self { range, direction, entries, chunk: None, value_bytes: 0, is_stopped: false }
+    }
+
+    /// Like [`Self::new`], for entries that another thread copies and frees. That thread's allocator cache would
+    /// otherwise fill with blocks of this thread's pages, which the item cache would then keep partly used.
+    pub fn with_shared_chunks(range: &'a KeyRange, direction: Direction) -> Self {
+        Self { chunk: Some(BytesMut::new()), ..Self::new(range, direction) }
     }
 
     /// Adds an entry, and returns the visitor's result `should_continue`.
@@ -45,7 +55,9 @@ impl<'a> RangeCollector<'a> {
         self.is_stopped = !should_continue;
         self.entries.take_if(|entries| self.value_bytes > MAX_VALUE_BYTES || entries.len() == MAX_KEY_COUNT);
         if let Some(entries) = &mut self.entries {
-            entries.push((Key::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            let copy =
+                self.chunk.as_mut().map_or_else(|| Bytes::copy_from_slice(value), |chunk| append_value(chunk, value));
+            entries.push((Key::copy_from_slice(key), copy));
         }
         should_continue
     }
@@ -65,6 +77,15 @@ impl<'a> RangeCollector<'a> {
         }
         (!range.is_empty()).then_some(CollectedRange { range, entries })
     }
+}
+
+/// Returns a copy of `value` in `chunk`, which is replaced if it lacks the capacity.
+fn append_value(chunk: &mut BytesMut, value: &[u8]) -> Bytes {
+    if chunk.capacity() < value.len() {
+        *chunk = BytesMut::with_capacity(value.len().max(CHUNK_BYTES));
+    }
+    chunk.extend_from_slice(value);
+    chunk.split().freeze()
 }
 
 /// The first part of a scan's range, all of whose keys a list names.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: this only chooses what to evict. One hash key gets at most `MAX_ADMITTED_COUNT` entries through it.
 
-use coppicedb_model::KeyPosition;
+use coppicedb_model::{KeyPosition, preload_memory};
 
 const MAX_ADMITTED_COUNT: u32 = 256;
 /// A bucket is halved once in this many reads for each bucket.
@@ -65,6 +65,11 @@ impl Popularity {
     /// Returns whether `key` is more likely to be read than the entries that are being evicted.
     pub fn is_popular(&self, key: &[u8]) -> bool {
         self.get_score(key) as f32 > self.threshold
+    }
+
+    /// Starts to load the bucket of `key` into the processor's cache.
+    pub fn preload_bucket(&self, key: &[u8]) {
+        preload_memory(std::slice::from_ref(&self.buckets[self.find_index(key)]));
     }
 
     fn find_index(&self, key: &[u8]) -> usize {

@@ -50,6 +50,11 @@ impl Probation {
         self.candidates.push_back(candidate);
     }
 
+    /// Returns the candidate that leaves the queue after `index` others.
+    pub fn get_candidate(&self, index: usize) -> Option<&Candidate> {
+        self.candidates.get(index)
+    }
+
     pub fn pop_candidate(&mut self) -> Option<Candidate> {
         self.candidates.pop_front().inspect(|candidate| self.size_bytes -= candidate.size_bytes)
     }

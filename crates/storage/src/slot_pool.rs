@@ -36,6 +36,13 @@ impl<T> SlotPool<T> {
         coppicedb_model::preload_memory(&self.slots[index..=index]);
     }
 
+    /// Starts to load the entry of `indexes` that the removal of a slot changes.
+    pub fn preload_position(&self, index: usize) {
+        if let Some((_, position)) = self.slots[index] {
+            coppicedb_model::preload_memory(&self.indexes[position as usize..=position as usize]);
+        }
+    }
+
     /// Returns the index of `value`.
     pub fn insert(&mut self, value: T) -> u32 {
         if self.occupied_count == self.slots.len() {

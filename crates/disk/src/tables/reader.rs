@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use coppicedb_storage::BLOCK_BYTES;
-use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 pub(crate) struct TableReader {
@@ -22,6 +22,8 @@ impl TableReader {
     pub fn open(path: &Path, is_direct: bool) -> io::Result<Arc<Self>> {
         let flags = if is_direct { libc::O_DIRECT } else { 0 };
         let file = fs::File::options().read(true).custom_flags(flags).open(path)?;
+        // Each read would otherwise check the access time, and the first one would write the inode. Only the file's owner may set this flag.
+        fcntl_setfl(&file, OFlags::from_bits_retain(flags as u32) | OFlags::NOATIME).ok();
         // The store reads ahead itself.
         fadvise(&file, 0, None, Advice::Random).ok();
         // Linux before 6.1 reports no alignment.

@@ -5,11 +5,12 @@
 //! repeated, but only once, since the queue of jobs can be longer than the time between checkpoints.
 //! A failed prefetch keeps nothing, and the later read meets the error again.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 use super::EventKind;
@@ -147,7 +148,7 @@ impl PrefetchJob {
 /// Returns the entries of `extent` from one read, if its scan will need all of them and they can be cached.
 fn read_short_range(engine: &dyn Engine, space: SpaceId, extent: &ScanExtent) -> Option<CollectedRange> {
     find_shared_position(&extent.range).filter(|_| extent.max_entry_count > MAX_KEY_COUNT)?;
-    let mut collector = RangeCollector::new(&extent.range, Direction::Forward);
+    let mut collector = RangeCollector::with_shared_chunks(&extent.range, Direction::Forward);
     let size = ReadAhead { max_bytes: extent.max_size_bytes.saturating_mul(2).min(MAX_VALUE_BYTES), may_pause: false };
     let step =
         engine.read_range(space, &extent.range, size, &mut |key, value| collector.add_entry(key, value, true))?;
@@ -161,7 +162,7 @@ fn scan_extent(
     extent: &ScanExtent,
     max_step_work: usize,
 ) -> Option<CollectedRange> {
-    let mut collector = RangeCollector::new(&extent.range, extent.direction);
+    let mut collector = RangeCollector::with_shared_chunks(&extent.range, extent.direction);
     let mut entry_count = 0;
     let mut size_bytes = 0;
     let mut visit = |key: &[u8], value: &[u8]| {
@@ -209,7 +210,7 @@ pub(super) struct Prefetches {
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
-    pub absent_keys: BTreeSet<(SpaceId, Key)>,
+    pub absent_keys: FxHashSet<(SpaceId, Key)>,
 }
 
 impl Prefetches {
@@ -228,6 +229,13 @@ impl Prefetches {
         }
     }
 
+    fn add_absent_key(&mut self, space: SpaceId, key: Key) {
+        if self.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
+            self.absent_keys.clear();
+        }
+        self.absent_keys.insert((space, key));
+    }
+
     pub fn is_absent(&self, space: SpaceId, key: &[u8]) -> bool {
         !self.absent_keys.is_empty() && self.absent_keys.contains(&(space, Key::copy_from_slice(key)))
     }
@@ -241,7 +249,7 @@ impl Storage {
             return false;
         }
         let (present_keys, missing_keys): (SmallVec<[&Key; 8]>, _) =
-            keys.partition(|key| self.is_in_memory(space, key));
+            keys.partition(|key| self.is_in_memory(space, key) || self.detect_absent_key(space, key));
         if missing_keys.is_empty() {
             return false;
         }
@@ -395,22 +403,20 @@ impl Storage {
     }
 
     fn keep_values(&mut self, space: SpaceId, entries: Vec<(Key, Option<Bytes>)>) {
-        if self.prefetches.absent_keys.len() >= MAX_ABSENT_KEY_COUNT {
-            self.prefetches.absent_keys.clear();
-        }
         for (key, value) in entries {
             match value {
                 Some(value) if !self.is_in_memory(space, &key) => self.cache.insert(space, &key, value),
                 Some(_) => {}
-                None => _ = self.prefetches.absent_keys.insert((space, Key::copy_from_slice(&key))),
+                None => self.prefetches.add_absent_key(space, key),
             }
         }
     }
 
-    /// Caches `range` as the write buffers show it on top of the engine's `entries`.
+    /// Caches `range` as the write buffers show it on top of the engine's `entries`. Each value gets its own allocation.
     fn keep_range(&mut self, space: SpaceId, CollectedRange { range, entries }: &CollectedRange) {
         let mut scan_base = |part: &KeyRange, visit: &mut Visitor<'_>| {
-            entries.iter().filter(|(key, _)| part.contains(key)).all(|(key, value)| visit(key, value));
+            let rest = &entries[entries.partition_point(|(key, _)| *key < part.start)..];
+            rest.iter().take_while(|(key, _)| *key < part.end).all(|(key, value)| visit(key, value));
             None
         };
         let mut collector = RangeCollector::new(range, Direction::Forward);
@@ -429,6 +435,15 @@ impl Storage {
         self.cache.contains_key(space, key)
             || self.layers.get_buffered(space, key).is_some()
             || self.prefetches.is_absent(space, key)
+    }
+
+    /// Returns whether the engine's filters exclude `key`, as they do for nearly every key that was never written.
+    fn detect_absent_key(&mut self, space: SpaceId, key: &Key) -> bool {
+        let is_absent = !self.engine.may_contain(space, key);
+        if is_absent {
+            self.prefetches.add_absent_key(space, key.clone());
+        }
+        is_absent
     }
 
     fn add_prefetch_job(&mut self, space: SpaceId, target: Target, tag: Option<PrefetchTag>) {

@@ -116,6 +116,11 @@ impl Engine for StoreEngine {
         results.map(|result| result.map_err(|error| self.handle_read_error(error))).collect()
     }
 
+    fn may_contain(&self, space: SpaceId, key: &[u8]) -> bool {
+        let contents = self.stores.get_contents();
+        contents.find_layout(space).is_some_and(|(layout, column)| read::may_contain(layout, column, key))
+    }
+
     fn start_lookup(&self, space: SpaceId, key: &[u8]) -> LookupStep {
         let (store, column) = contents::split_space(space);
         let contents = self.stores.get_contents();

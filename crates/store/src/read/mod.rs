@@ -10,5 +10,5 @@ mod scan;
 
 pub use cache::BlockCache;
 pub(crate) use point::read_values;
-pub use point::{get_values, remove_shadowed_keys, start_lookup};
+pub use point::{get_values, may_contain, remove_shadowed_keys, start_lookup};
 pub use scan::{read_range, scan_extent, scan_step};

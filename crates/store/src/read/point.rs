@@ -169,6 +169,15 @@ impl PausedLookup for SteppedLookup {
     }
 }
 
+/// Runs [`coppicedb_storage::Engine::may_contain`] on one column of a store.
+pub fn may_contain(layout: &StoreLayout, column: u8, key: &[u8]) -> bool {
+    let table_key = encode_key(column, key);
+    let hash = KeyHash::from_key(&table_key);
+    let tables = layout.list_tables(layout.find_slice(&table_key));
+    tables.iter().for_each(|table| table.get_filter().preload_line(hash));
+    tables.iter().any(|table| table.get_filter().may_contain(hash))
+}
+
 /// Runs [`coppicedb_storage::Engine::start_lookup`] on one column of a store.
 pub fn start_lookup(layout: &Arc<StoreLayout>, column: u8, key: &[u8]) -> LookupStep {
     let table_key = encode_key(column, key);

@@ -6,7 +6,7 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
-use coppicedb_model::{Direction, Key};
+use coppicedb_model::{Direction, Key, preload_memory};
 use serde::{Deserialize, Serialize};
 
 use super::encoding::{KeyBuffer, append_key, append_varint, take_key_parts, take_varint};
@@ -14,6 +14,11 @@ use super::key::count_shared_bytes;
 
 /// A group of this many blocks starts with a complete bound, and has one key list in the key file.
 pub(crate) const GROUP_BLOCK_COUNT: u32 = 16;
+
+/// One round of a search compares this many abbreviations.
+const SEARCH_PROBE_COUNT: usize = 12;
+/// The usual size of the entries of one group.
+const PRELOADED_ENTRY_BYTES: usize = 192;
 
 const VALID_INDEX: &str = "the index was verified by its checksum";
 
@@ -56,6 +61,19 @@ fn abbreviate_key(suffix: &[u8]) -> u64 {
     u64::from_be_bytes(bytes)
 }
 
+/// Returns the number of the ascending `values` that are below `bound`. The loads of one round are independent, so their
+/// cache misses overlap, whereas a binary search has one miss after another.
+fn count_lower_values(values: &[u64], bound: u64) -> usize {
+    let mut candidates = 0..values.len();
+    while !candidates.is_empty() {
+        let stride = candidates.len().div_ceil(SEARCH_PROBE_COUNT);
+        let probes = values[candidates.clone()].iter().skip(stride - 1).step_by(stride);
+        let start = candidates.start + stride * probes.filter(|value| **value < bound).count();
+        candidates = start..candidates.end.min(start + stride - 1);
+    }
+    candidates.start
+}
+
 /// The entry of one block.
 struct Entry<'a> {
     /// The length of the prefix that its start shares with that of the previous block.
@@ -94,7 +112,7 @@ impl Index {
             return count..count;
         };
         let abbreviation = abbreviate_key(suffix);
-        let start = self.abbreviations.partition_point(|other| *other < abbreviation);
+        let start = count_lower_values(&self.abbreviations, abbreviation);
         let rest = &self.abbreviations[start..];
         start
             ..start
@@ -158,6 +176,7 @@ impl Index {
         mut is_candidate: impl FnMut(&Entry<'_>, (u32, u64)) -> bool,
     ) -> BlockLocation {
         let Group { mut entry_offset, data_offset, .. } = self.groups[group_index];
+        preload_memory(&self.entries[entry_offset..self.entries.len().min(entry_offset + PRELOADED_ENTRY_BYTES)]);
         let mut next_index = group_index as u32 * GROUP_BLOCK_COUNT;
         let mut offsets = data_offset..data_offset;
         let mut start = KeyBuffer::new();
@@ -227,6 +246,17 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn test_count_of_lower_values_equals_a_binary_search() {
+        for value_count in (0..200).chain([1_727, 1_728, 1_729]) {
+            let values: Vec<u64> = (0..value_count).map(|index| index / 3 * 2 + 1).collect();
+            for bound in 0..value_count + 3 {
+                let expected_count = values.partition_point(|value| *value < bound);
+                assert_eq!(count_lower_values(&values, bound), expected_count, "value_count={value_count}");
+            }
+        }
+    }
 
     #[test]
     fn test_search_equals_a_linear_one() {

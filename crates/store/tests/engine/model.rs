@@ -7,7 +7,7 @@ use coppicedb_store::StoreConfig;
 use coppicedb_store::memory::StoreDisk;
 use fastrand::Rng;
 
-use crate::harness::{SPACES, TestStore, list_keys};
+use crate::harness::{SPACES, TestStore, create_key, list_keys};
 
 #[test]
 fn test_storage_matches_the_model_across_merges_snapshots_and_power_losses() {
@@ -72,4 +72,25 @@ fn test_size_estimates_of_adjacent_ranges_add_up() {
     assert_eq!(SPACES.map(|space| estimate(space, SpaceId(space.0 + 1))).iter().sum::<u64>(), total_bytes);
     assert!((1..store.engine.get_status().unwrap().used_bytes).contains(&total_bytes), "total_bytes={total_bytes}");
     assert_eq!(estimate(SpaceId(512), SpaceId(0)), 0);
+}
+
+#[test]
+fn test_key_that_the_filters_exclude_needs_no_prefetch() {
+    let disk = StoreDisk::new(1, StoreConfig::default());
+    disk.set_cold(true);
+    let mut opened = Storage::open(disk.open_disk().unwrap(), StorageConfig::from_memory_budget(1 << 20)).unwrap();
+    opened.storage.put(SPACES[0], &create_key(0), b"old");
+    opened.storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.run_jobs();
+    let storage = &mut opened.storage;
+    assert!(storage.prefetch_values(SPACES[0], &mut [&create_key(0)].into_iter(), (0, 0)));
+    assert!(!storage.prefetch_values(SPACES[0], &mut [&create_key(1)].into_iter(), (0, 1)));
+    assert_eq!((storage.get(SPACES[0], &create_key(1)), storage.get_statistics().engine_read_count), (None, 0));
+
+    // Otherwise the item cache would answer.
+    storage.evict_spaces(SpaceId::ALL);
+    storage.put(SPACES[0], &create_key(1), b"new");
+    storage.begin_checkpoint(Bytes::new()).unwrap();
+    opened.run_jobs();
+    assert_eq!(opened.storage.get(SPACES[0], &create_key(1)), Some("new".into()));
 }

@@ -14,7 +14,7 @@ use coppicedb_store::memory::MemoryDirectory;
 use coppicedb_store::merge::{
     MergeConditions, MergeJob, MergePlan, StoreChanges, choose_merge, compute_sample_stride, write_checkpoint_table,
 };
-use coppicedb_store::read::{BlockCache, get_values, scan_step, start_lookup};
+use coppicedb_store::read::{BlockCache, get_values, may_contain, scan_step, start_lookup};
 use coppicedb_store::table::{Table, TableRecord};
 use coppicedb_store::{Directory, StoreConfig, StoreError, StoreLayout};
 
@@ -198,6 +198,7 @@ impl TestStore {
     pub fn get_value(&self, column: u8, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let result = get_values(&self.directory, &[(&self.layout, column, key)]).remove(0);
         assert_eq!(self.look_up_in_steps(column, key), result.clone().ok(), "column={column}, key={key:?}");
+        assert!(result == Ok(None) || may_contain(&self.layout, column, key), "column={column}, key={key:?}");
         result
     }
 
