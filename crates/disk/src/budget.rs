@@ -9,7 +9,6 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use coppicedb_budget::{Budget, JobKind, Step};
@@ -95,15 +94,8 @@ impl DiskBudget {
         self.state.lock().repaid_at > now + MAX_DEBT / 2
     }
 
-    /// Charges a step that has run since `started_at`, and pauses for up to `max_pause`. Returns the pause.
-    pub(crate) fn pause_after_step(&self, started_at: Instant, max_pause: Duration) -> Duration {
-        let pause = self.charge_step(started_at, Instant::now()).min(max_pause);
-        thread::sleep(pause);
-        pause
-    }
-
-    /// Returns the debt.
-    fn charge_step(&self, started_at: Instant, now: Instant) -> Duration {
+    /// Charges a step that has run since `started_at`, and returns the debt.
+    pub(crate) fn charge_step(&self, started_at: Instant, now: Instant) -> Duration {
         let mut state = self.state.lock();
         if now >= state.clients_active_until {
             return Duration::ZERO;

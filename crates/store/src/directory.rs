@@ -85,7 +85,7 @@ pub trait File: Any + Send + Sync {
 pub trait FileWriter: Send {
     /// Appends `data` of any length. After an error the writer can only be dropped.
     fn append_data(&mut self, data: &[u8]) -> io::Result<()>;
-    /// Makes the contents durable, but not the name. The file's length is that of the appended data.
+    /// Makes the contents durable, but not the name. The file can be longer than the appended data.
     fn finish_file(self: Box<Self>) -> io::Result<Arc<dyn File>>;
 }
 

@@ -115,9 +115,9 @@ impl FileWriter for PacedWriter {
         self.writer.append_data(data)
     }
 
-    fn finish_file(mut self: Box<Self>) -> io::Result<Arc<dyn File>> {
+    fn finish_file(self: Box<Self>) -> io::Result<Arc<dyn File>> {
         let started_at = Instant::now();
-        self.writer.finish_file()?;
+        self.writer.finish_file(self.files.allows_slack())?;
         self.files.pacing.wait_after_write(self.kind, self.size_bytes % STEP_BYTES as u64, started_at);
         OpenFile::open(self.path, self.files.table_io)
     }
@@ -205,7 +205,7 @@ impl Directory for TableDirectory {
         let path = self.get_path(name);
         let default_kind = if purpose == IoPurpose::Copy { WorkKind::Copy } else { WorkKind::Checkpoint };
         let kind = find_work_kind(purpose).unwrap_or(default_kind);
-        let writer = TableWriter::create(Arc::clone(&self.files), &path, expected_bytes, kind)?;
+        let writer = TableWriter::new(Arc::clone(&self.files), &path, expected_bytes, kind);
         Ok(Box::new(PacedWriter { writer, files: Arc::clone(&self.files), kind, path, size_bytes: 0 }))
     }
 

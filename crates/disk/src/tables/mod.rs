@@ -12,6 +12,7 @@ mod spares;
 mod writer;
 
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -59,10 +60,24 @@ pub(crate) struct TableFiles {
     /// The free space below which the disk counts as full.
     pub reserved_bytes: u64,
     spares: SpareFiles,
+    /// Whether the free space did not limit the spare files at the last check.
+    has_ample_space: AtomicBool,
     directory: fs::File,
 }
 
 impl TableFiles {
+    fn new(directory: &Path, reserved_disk_bytes: u64, table_io: TableIo, budget: Arc<DiskBudget>) -> io::Result<Self> {
+        let total_bytes = read_volume_usage(&fs::File::open(directory)?, &budget)?.total_bytes;
+        Ok(Self {
+            reserved_bytes: DiskUsage { free_bytes: 0, total_bytes }.limit_reserve(reserved_disk_bytes),
+            pacing: Pacing::new(budget),
+            table_io,
+            spares: SpareFiles::open(directory)?,
+            has_ample_space: AtomicBool::new(false),
+            directory: fs::File::open(directory)?,
+        })
+    }
+
     /// Also starts a thread that trims the spare files for as long as the result lives.
     pub fn open(
         directory: &Path,
@@ -70,14 +85,7 @@ impl TableFiles {
         table_io: TableIo,
         budget: Arc<DiskBudget>,
     ) -> io::Result<Arc<Self>> {
-        let total_bytes = read_volume_usage(&fs::File::open(directory)?, &budget)?.total_bytes;
-        let files = Arc::new(Self {
-            reserved_bytes: DiskUsage { free_bytes: 0, total_bytes }.limit_reserve(reserved_disk_bytes),
-            pacing: Pacing::new(budget),
-            table_io,
-            spares: SpareFiles::open(directory)?,
-            directory: fs::File::open(directory)?,
-        });
+        let files = Arc::new(Self::new(directory, reserved_disk_bytes, table_io, budget)?);
         let weak_files = Arc::downgrade(&files);
         let run_thread = move || run_trim_loop(&weak_files, MAX_SPARE_BYTES, reserved_disk_bytes);
         thread::Builder::new().name("trim".into()).spawn(run_thread)?;
@@ -90,6 +98,12 @@ impl TableFiles {
         let result = work();
         self.pacing.set_job_running(kind, false);
         result
+    }
+
+    /// Returns whether a new file may be longer than its contents. That saves a truncation beside the clients' reads and
+    /// writes. With buffered I/O, the unused end of a reused file would also keep its pages in the cache.
+    fn allows_slack(&self) -> bool {
+        self.table_io == TableIo::Direct && !self.pacing.is_idle() && self.has_ample_space.load(Ordering::Relaxed)
     }
 
     pub fn sum_spare_bytes(&self) -> u64 {
@@ -110,6 +124,7 @@ impl TableFiles {
         let total_bytes = usage.free_bytes + self.spares.sum_bytes();
         self.spares.release_space(total_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR)?;
         let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
+        self.has_ample_space.store(available_bytes >= max_bytes, Ordering::Relaxed);
         let useful_bytes = (self.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
         self.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &self.pacing)
     }
@@ -132,6 +147,24 @@ mod tests {
     use coppicedb_storage::WriteLoad;
 
     use super::*;
+
+    #[test]
+    fn test_slack_needs_direct_io_client_writes_and_ample_space() {
+        let cases = [
+            (TableIo::Direct, 1 << 30, 0, true),
+            (TableIo::Buffered, 1 << 30, 0, false),
+            (TableIo::Direct, 0, 0, false),
+            (TableIo::Direct, 1 << 30, u64::MAX / 2, false),
+        ];
+        for case @ (table_io, log_bytes, reserved_disk_bytes, expected) in cases {
+            let directory = tempfile::tempdir().unwrap();
+            let files = TableFiles::new(directory.path(), 0, table_io, Arc::default()).unwrap();
+            let load = WriteLoad { log_bytes, ..WriteLoad::default() };
+            files.pacing.update_rates(Instant::now() + Duration::from_secs(1), load, 0.0, 0.0);
+            files.trim_spares(1 << 20, reserved_disk_bytes).unwrap();
+            assert_eq!(files.allows_slack(), expected, "case={case:?}");
+        }
+    }
 
     #[test]
     fn test_spares_leave_a_full_volume_in_one_round_under_load() {

@@ -254,8 +254,7 @@ impl Pacing {
         let job_kind = if kind == WorkKind::Checkpoint { JobKind::Checkpoint } else { JobKind::Merge };
         let max_process_pause = if is_deferrable { MAX_DEFERRABLE_PAUSE } else { due_at - Instant::now() };
         let resume_at = Instant::now() + self.budget.charge_process(job_kind, size_bytes, max_process_pause);
-        self.pause_for_budget(started_at, max_pause);
-        thread::sleep(due_at.max(resume_at) - Instant::now());
+        self.pause_for_budget(started_at, max_pause, due_at.max(resume_at));
     }
 
     /// Sleeps after a compaction's read that began at `started_at`, until the budget permits the next one.
@@ -266,26 +265,28 @@ impl Pacing {
         state.statistics.compaction_read_bytes += size_bytes;
         let max_pause = state.compute_max_pause(kind, size_bytes);
         drop(state);
-        self.pause_for_budget(started_at, max_pause);
+        self.pause_for_budget(started_at, max_pause, started_at);
     }
 
     /// Like [`Self::wait_after_read`], for a step of the scrubber, for which nothing waits.
     pub fn wait_after_scrub_step(&self, size_bytes: u64, started_at: Instant) {
         let resume_at = Instant::now() + self.budget.charge_process(JobKind::Scrub, size_bytes, MAX_DEFERRABLE_PAUSE);
-        self.pause_for_budget(started_at, MAX_DEFERRABLE_PAUSE);
-        thread::sleep(resume_at - Instant::now());
+        self.pause_for_budget(started_at, MAX_DEFERRABLE_PAUSE, resume_at);
     }
 
     /// The budget does not slow deletions, since they must keep up with compaction.
     pub(super) fn wait_after_deletion(&self, size_bytes: u64, started_at: Instant) {
-        self.pause_for_budget(started_at, Duration::ZERO);
+        self.pause_for_budget(started_at, Duration::ZERO, started_at);
         if !self.is_idle() {
             thread::sleep(Duration::from_secs_f64(size_bytes as f64 / DELETION_BYTES_PER_SECOND));
         }
     }
 
-    fn pause_for_budget(&self, started_at: Instant, max_pause: Duration) {
-        let pause = self.budget.pause_after_step(started_at, max_pause);
+    /// Sleeps once, for the budget's pause and at least until `resume_at`.
+    fn pause_for_budget(&self, started_at: Instant, max_pause: Duration, resume_at: Instant) {
+        let now = Instant::now();
+        let pause = self.budget.charge_step(started_at, now).min(max_pause);
+        thread::sleep(pause.max(resume_at - now));
         self.state.lock().statistics.paused_microseconds += pause.as_micros() as u64;
     }
 }

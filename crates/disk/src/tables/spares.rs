@@ -20,10 +20,10 @@ use super::pacing::Pacing;
 use crate::file_system::ignore_not_found;
 
 const SPARE_SUFFIX: &str = ".spare";
-/// Freeing this much stalls a disk for about a millisecond.
-const SHRINK_STEP_BYTES: u64 = 4 << 20;
+/// Freeing this much stalls a busy disk for about a millisecond.
+const SHRINK_STEP_BYTES: u64 = 1 << 20;
 /// A merge retires dozens of small files at once, whose discards would delay the log.
-const MIN_SPARE_BYTES: u64 = 16 << 10;
+const MIN_SPARE_BYTES: u64 = BLOCK_BYTES as u64;
 
 pub(super) struct SpareFiles {
     /// The size and path of each spare, oldest first.
@@ -73,7 +73,8 @@ impl SpareFiles {
         // A file that a crash has left can have a second name.
         ignore_not_found(fs::remove_file(path))?;
         let mut files = self.files.lock();
-        let candidates = files.iter().enumerate().filter(|(_, (size_bytes, _))| *size_bytes <= 2 * expected_bytes);
+        let max_bytes = (2 * expected_bytes).next_multiple_of(BLOCK_BYTES as u64);
+        let candidates = files.iter().enumerate().filter(|(_, (size_bytes, _))| *size_bytes <= max_bytes);
         let index =
             candidates.min_by_key(|(_, (size_bytes, _))| size_bytes.abs_diff(expected_bytes)).map(|(index, _)| index);
         let spare = index.and_then(|index| files.remove(index));

@@ -11,8 +11,8 @@ use super::contents::Contents;
 use crate::StoreError;
 use crate::directory::{File, FileName, IoPurpose, TableAllocator, TableId, TableOutput};
 
-/// A key file has about this fraction of its table's size.
-const KEY_FILE_DIVISOR: u64 = 16;
+/// A key file has about this fraction of its table's size. A low estimate costs less than the truncation after a high one.
+const KEY_FILE_DIVISOR: u64 = 64;
 
 struct ObsoleteTable {
     number: u64,

@@ -3,7 +3,7 @@
 //! A table counts its tombstones, but does not know the sizes of the values below it. A checkpoint therefore reads the
 //! old values of a sample of its keys, and records where it replaces values far above the store's mean size.
 
-use coppicedb_model::{Key, KeyRange};
+use coppicedb_model::{Key, KeyRange, preload_memory};
 use coppicedb_storage::{SpaceBuffer, WriteBuffer};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,8 +14,13 @@ use crate::table::tail::ShrinkageSample;
 use crate::table::{Table, TableWriter};
 use crate::{StoreConfig, StoreError, StoreLayout};
 
-/// The expected number of sampled keys in one checkpoint of all stores.
-const SAMPLE_COUNT: usize = 256;
+/// The bounds of the expected number of sampled keys in one checkpoint of all stores. Each costs a read of the disk.
+const MIN_SAMPLE_COUNT: usize = 64;
+const MAX_SAMPLE_COUNT: usize = 256;
+/// Within those bounds, one of this many keys is sampled.
+const USUAL_SAMPLE_STRIDE: usize = 256;
+/// The processor detects the sequential read of the rest of a value by itself.
+const MAX_PRELOADED_BYTES: usize = 1 << 10;
 /// A new value of this size makes its table large, which starts a merge by itself.
 const MAX_NEW_VALUE_BYTES: usize = 64 << 10;
 /// A change counts if it frees this many times the mean size of an entry.
@@ -33,7 +38,8 @@ pub struct StoreChanges<'a> {
 /// Returns the number of entries of `changes` for which a checkpoint samples one.
 pub fn compute_sample_stride(changes: &WriteBuffer) -> u64 {
     let entry_count: usize = changes.iterate_spaces().map(|(_, buffer)| buffer.get_entry_count()).sum();
-    entry_count.div_ceil(SAMPLE_COUNT).max(1) as u64
+    let sample_count = (entry_count / USUAL_SAMPLE_STRIDE).clamp(MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
+    if entry_count <= MAX_SAMPLE_COUNT { 1 } else { entry_count.div_ceil(sample_count) as u64 }
 }
 
 /// Writes `changes` as a table on top of `layout`. Returns `None` if they change nothing.
@@ -49,15 +55,22 @@ pub fn write_checkpoint_table(
     if deleted_ranges.is_empty() && changes.columns.iter().all(|(_, buffer)| buffer.get_entry_count() == 0) {
         return Ok(None);
     }
-    let expected_bytes = changes.columns.iter().map(|(_, buffer)| buffer.get_size_bytes() as u64).sum();
-    let output = allocator.create_table(expected_bytes)?;
+    // The size of a buffer includes its overwritten values.
+    let entries = changes.columns.iter().flat_map(|(_, buffer)| buffer.iterate_entries());
+    let expected_bytes: usize = entries.map(|(key, value)| key.len() + value.map_or(0, |value| value.len())).sum();
+    let output = allocator.create_table(expected_bytes as u64)?;
     let sample_seed = output.id.checksum_seed;
     let mut writer = TableWriter::new(output, config);
     deleted_ranges.into_iter().for_each(|range| writer.delete_range(range));
     let mut sampled_entries = Vec::new();
     let mut table_key = Vec::new();
     for (column, buffer) in &changes.columns {
-        for (key, value) in buffer.iterate_entries() {
+        let mut entries = buffer.iterate_entries().peekable();
+        while let Some((key, value)) = entries.next() {
+            // The values are in memory in the order of their writes.
+            if let Some((_, Some(next_value))) = entries.peek() {
+                preload_memory(&next_value[..next_value.len().min(MAX_PRELOADED_BYTES)]);
+            }
             table_key.clear();
             table_key.push(*column);
             table_key.extend_from_slice(key);

@@ -104,7 +104,8 @@ impl PartWriter {
         if self.writer.is_none() {
             let expected_bytes = match self.part.destination {
                 Destination::Bases { table_bytes } => self.part.data_bytes.min(table_bytes),
-                Destination::InputPosition | Destination::NewDelta => self.part.data_bytes,
+                // The estimate includes overwritten values, and a file that is too long needs a truncation.
+                Destination::InputPosition | Destination::NewDelta => self.part.data_bytes / 4 * 3,
             };
             let writer = self.writer.insert(TableWriter::new(allocator.create_table(expected_bytes)?, config));
             if self.part.is_compressed {
