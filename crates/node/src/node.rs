@@ -228,9 +228,18 @@ impl Node {
         self.host.issue_resume_tokens();
     }
 
-    /// Processes the queued inputs and the timers, and appends the results to `output`. `now` must be read after the
-    /// last input arrived. After an error, `output` is unchanged and the node must be dropped.
-    pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
+    /// Processes the inputs that are queued so far, and appends only the responses that they complete to `output`. The
+    /// caller can send those and queue further inputs before [`Self::finish_turn`], which must follow. `now` and errors
+    /// are as for that call.
+    pub fn process_early_inputs(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
+        self.advance_to_inputs(now)?;
+        self.check_storage()?;
+        self.take_responses(output);
+        Ok(())
+    }
+
+    /// Sets the clocks to `now`, records the delays and processes the queued inputs.
+    fn advance_to_inputs(&mut self, now: MonotonicTime) -> Result<(), NodeError> {
         self.check_storage()?;
         self.now = self.now.max(now);
         self.peers.network.begin_turn(self.now);
@@ -245,6 +254,13 @@ impl Node {
         self.slowness.meter.observe_store_stall(self.host.get_store_stall_duration());
         self.process_inputs();
         self.observe_foreground(timer_lateness);
+        Ok(())
+    }
+
+    /// Processes the queued inputs and the timers, and appends the results to `output`. `now` must be read after the
+    /// last input arrived. After an error, `output` is unchanged and the node must be dropped.
+    pub fn finish_turn(&mut self, now: MonotonicTime, output: &mut Output) -> Result<(), NodeError> {
+        self.advance_to_inputs(now)?;
         let is_deposed = self.slowness.observe_depositions(self.host.get_statistics().repeated_deposition_count);
         if self.slowness.advance_window(self.now) || is_deposed {
             self.publish_degradation();
@@ -506,13 +522,14 @@ impl Node {
         }
     }
 
+    fn take_responses(&mut self, output: &mut Output) {
+        let responses = &mut self.router.get_output_mut().responses;
+        self.held_responses.pass_responses(responses, &mut output.responses, self.now);
+    }
+
     fn fill_output(&mut self, output: &mut Output) {
         self.peers.network.flush_frames(self.clock.get_latest(), &mut output.frames);
-        self.held_responses.pass_responses(
-            &mut self.router.get_output_mut().responses,
-            &mut output.responses,
-            self.now,
-        );
+        self.take_responses(output);
         output.admin_responses.append(&mut self.admin_responses);
         let storage = self.host.get_storage_mut();
         self.next_sync_at.take_if(|time| *time <= self.now);

@@ -2,6 +2,10 @@
 //!
 //! No turn waits for more input. Batches grow by themselves, because inputs accumulate while a turn runs. See
 //! `journal/decisions/130-adaptive-batching.md`.
+//!
+//! Under load a request waits mostly for turns, so each input is collected just before its work, and each output leaves
+//! just after it. The peers' frames come first, and their responses leave at once. The clients' requests and the disk's
+//! results come last, just before the frames that they cause. See `journal/decisions/1110-the-order-of-a-turn.md`.
 
 use super::metrics::{CoreMetrics, collect_metrics};
 use super::shared::{CoreInput, RequestToken, SharedState};
@@ -17,6 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::Sleep;
 
 /// A turn whose frames are not yet written.
+#[derive(Default)]
 struct Turn {
     duration: Duration,
     has_responses: bool,
@@ -72,8 +77,8 @@ impl CoreLoop {
     /// Runs until the shard is evacuated or fails. It outlasts its shutdown, because other shards use its connections.
     pub async fn run_turns(&mut self) -> Result<(), NodeError> {
         while !self.shard.is_evacuated() {
-            poll_fn(|context| self.poll_inputs(context)).await;
-            let turn = self.run_turn()?;
+            let turn = poll_fn(|context| self.poll_inputs(context)).await?;
+            let turn = self.run_turn(turn)?;
             // The runtime polls the sockets and runs this thread's HTTP connections before it resumes a yielded task.
             // Under a light load, the frames beside a response are mostly acknowledgments for which no client waits.
             if turn.has_responses && self.shared.get_shard(self.shard_index).is_load_light() {
@@ -87,8 +92,9 @@ impl CoreLoop {
         Ok(())
     }
 
-    /// Passes the available inputs to the shard. Is ready if there were any, or if the shard's deadline has passed.
-    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<()> {
+    /// Passes the available inputs to the shard, which processes the frames at once. Is ready if there were any inputs,
+    /// or if the shard's deadline has passed.
+    fn poll_inputs(&mut self, context: &mut Context<'_>) -> Poll<Result<Turn, NodeError>> {
         let mut has_input = false;
         self.transport.poll_events(context, |event| {
             has_input = true;
@@ -97,6 +103,12 @@ impl CoreLoop {
                 Event::Disconnected(address) => self.shard.handle_disconnect(address),
             }
         });
+        let mut turn = Turn::default();
+        if has_input {
+            let now = self.shared.read_clock();
+            self.shard.get_node_mut().process_early_inputs(now, &mut self.output)?;
+            turn = Turn { has_responses: self.send_responses(), duration: self.shared.read_clock() - now };
+        }
         self.storage_threads.poll_inline_reads(context, |event| {
             has_input = true;
             self.shard.get_node_mut().handle_storage_event(event);
@@ -108,9 +120,9 @@ impl CoreLoop {
         inputs.drain(..).for_each(|input| self.handle_input(input));
         self.inputs = inputs;
         if has_input {
-            return Poll::Ready(());
+            return Poll::Ready(Ok(turn));
         }
-        self.poll_deadline(context, self.shard.get_next_deadline())
+        self.poll_deadline(context, self.shard.get_next_deadline()).map(|()| Ok(turn))
     }
 
     /// The timer is moved only when it has fired or is too late, so most turns do not touch the timer wheel.
@@ -157,23 +169,29 @@ impl CoreLoop {
     }
 
     pub fn run_first_turn(&mut self) -> Result<(), NodeError> {
-        self.run_turn().map(|turn| self.flush_output(turn.duration))
+        self.run_turn(Turn::default()).map(|turn| self.flush_output(turn.duration))
     }
 
-    fn run_turn(&mut self) -> Result<Turn, NodeError> {
-        let shared = &self.shared;
-        let now = shared.read_clock();
+    /// Completes the turn whose `early_part` has processed the frames.
+    fn run_turn(&mut self, early_part: Turn) -> Result<Turn, NodeError> {
+        let now = self.shared.read_clock();
         self.shard.set_backlogged_peers(self.transport.list_backlogged_peers());
         self.shard.finish_turn(now, &mut self.output)?;
 
-        // Other threads start first, so that their work overlaps with the socket writes, unless they share this CPU.
-        let state = shared.get_shard(self.shard_index);
-        if !state.is_load_light() {
-            self.storage_threads.send_jobs(&mut self.output);
+        // The sync starts first, so that it overlaps with the socket writes, unless its thread shares this CPU.
+        if !self.shared.get_shard(self.shard_index).is_load_light() {
+            self.storage_threads.send_log_jobs(&mut self.output);
         }
         for (shard_index, message) in self.output.shard_messages.drain(..) {
-            shared.send_input(shard_index.into(), CoreInput::Shard(message));
+            self.shared.send_input(shard_index.into(), CoreInput::Shard(message));
         }
+        let has_responses = self.send_responses() || early_part.has_responses;
+        Ok(Turn { duration: early_part.duration + (self.shared.read_clock() - now), has_responses })
+    }
+
+    /// Publishes the shard's state, and then passes the responses to their threads. Returns whether there were any.
+    fn send_responses(&mut self) -> bool {
+        let state = self.shared.get_shard(self.shard_index);
         state.publish_state(self.shard.get_node());
         let has_responses = !self.output.responses.is_empty();
         for (token, result) in self.output.responses.drain(..) {
@@ -182,7 +200,7 @@ impl CoreLoop {
         for (thread, batch) in state.get_api_threads().iter().zip(&mut self.responses) {
             thread.responses.send_batch(batch);
         }
-        Ok(Turn { duration: shared.read_clock() - now, has_responses })
+        has_responses
     }
 
     /// Dispatches the rest of the output of a turn that has taken `turn_duration` so far.

@@ -117,9 +117,14 @@ impl StorageThreads {
         self.workers.into_iter().for_each(|worker| worker.join().expect("a panic ends the process"));
     }
 
+    /// Moves only the log job of `output` to its thread.
+    pub fn send_log_jobs(&self, output: &mut Output) {
+        self.log_jobs.send_jobs(&mut output.log_jobs);
+    }
+
     /// Moves the jobs of `output` to their threads.
     pub fn send_jobs(&mut self, output: &mut Output) {
-        self.log_jobs.send_jobs(&mut output.log_jobs);
+        self.send_log_jobs(output);
         self.checkpoint_jobs.send_jobs(&mut output.checkpoint_jobs);
         let mut scans = output.prefetch_jobs.extract_if(.., |job| !job.is_point_read()).collect();
         self.scan_jobs.send_jobs(&mut scans);

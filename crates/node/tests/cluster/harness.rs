@@ -334,6 +334,19 @@ impl Cluster {
         }
     }
 
+    /// Runs the other nodes until a frame is due at the node `index`. Returns the output of that frame as an early input,
+    /// and leaves the turn unfinished.
+    pub fn process_next_frame_early(&mut self, index: usize) -> Output {
+        let is_frame = |(receiver, event): &(usize, Event)| *receiver == index && matches!(event, Event::Frame { .. });
+        self.wait_until(|cluster| cluster.events.values().any(is_frame));
+        let key = *self.events.iter().find(|(_, entry)| is_frame(entry)).expect("a frame is in flight").0;
+        let (_, event) = self.events.remove(&key).expect("the key exists");
+        self.deliver_event(index, event);
+        let (process, mut output) = (self.processes[index].as_mut().expect("the node runs"), Output::default());
+        process.node.process_early_inputs(MonotonicTime(self.now.0 - process.started_at.0), &mut output).unwrap();
+        output
+    }
+
     /// Returns the time until `size_bytes` have left `sender`, which is zero unless it is `capped_sender`.
     fn enqueue_outgoing_bytes(&mut self, sender: usize, size_bytes: usize) -> Duration {
         let Some((_, bytes_per_second)) = self.capped_sender.filter(|&(index, _)| index == sender) else {
@@ -344,7 +357,7 @@ impl Cluster {
         self.capped_sender_idle_at - self.now
     }
 
-    fn finish_turn(&mut self, index: usize) {
+    pub fn finish_turn(&mut self, index: usize) {
         let Some(process) = &mut self.processes[index] else { return };
         let mut output = Output::default();
         if let Err(error) = process.node.finish_turn(MonotonicTime(self.now.0 - process.started_at.0), &mut output) {

@@ -8,6 +8,7 @@ mod canceled_tokens;
 mod control_plane;
 mod degraded_nodes;
 mod detours;
+mod early_inputs;
 mod expiry;
 mod full_disks;
 mod harness;
