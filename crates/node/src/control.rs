@@ -192,6 +192,9 @@ impl Node {
         self.router.apply_map(&map, self.now);
         self.recreated_tables.apply_map(&map, self.now);
         self.peers.network.apply_map(map.clone());
+        if let Some(node) = map.nodes.get(&self.get_node_id()) {
+            self.slowness.apply_map(&map, node.process_id);
+        }
         self.host.set_locations(map.clone());
         self.host.set_removed_nodes(self.agent.iterate_removed_nodes());
         let local_nodes = map.nodes.values().filter(|node| self.agent.is_in_own_process(node));

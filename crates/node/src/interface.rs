@@ -52,6 +52,8 @@ pub struct NodeConfig {
     pub batching: BatchingConfig,
     /// The budget of the process, whose shards must share the origin of their clocks. With `None`, the node has its own.
     pub budget: Option<Budget>,
+    /// What the peers of the process's shards think of their speed. With `None`, the node is judged alone.
+    pub shared_verdicts: Option<crate::SharedVerdicts>,
     /// Reads the wall clock for time to live. By default it reads 0, so that nothing expires.
     pub read_unix_seconds: fn() -> u64,
     /// Reads the same clock at its full resolution, for the bounds of restore points.
@@ -82,6 +84,7 @@ impl NodeConfig {
             router: RouterConfig::default(),
             batching: BatchingConfig::default(),
             budget: None,
+            shared_verdicts: None,
             read_unix_seconds: || 0,
             read_unix_time: Duration::default,
             read_clock_error: || Some(Duration::ZERO),

@@ -38,3 +38,4 @@ pub use interface::*;
 pub use node::Node;
 pub use salvage::Salvage;
 pub use shard::{Shard, ShardConfig, combine_restart_checks};
+pub use slowness::SharedVerdicts;

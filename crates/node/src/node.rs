@@ -104,7 +104,7 @@ impl Node {
         let budget = config.budget.unwrap_or_default();
         replica.budget = budget.clone();
 
-        let slowness = SlownessMonitor::new(&replica, now);
+        let slowness = SlownessMonitor::new(&replica, config.shared_verdicts.unwrap_or_default(), now);
         let mut rng = fastrand::Rng::with_seed(seed);
         let is_disk_current = recovery.is_current;
         let host = ReplicaHost::open(storage, recovery, replica, NodeId(rng.u64(1..1 << 40)), rng.u64(..), now);
@@ -362,6 +362,11 @@ impl Node {
     /// Returns whether a new client request would wait or be refused, whatever it is.
     pub fn is_overloaded(&self) -> bool {
         self.router.is_overloaded()
+    }
+
+    /// Returns whether the node is degraded and its clients alone overload it, so that they should use other nodes.
+    pub fn is_saturated(&self) -> bool {
+        self.slowness.is_saturated()
     }
 
     /// Returns the age of the oldest unresolved intent in the groups that the node leads.

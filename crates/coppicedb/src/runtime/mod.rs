@@ -129,6 +129,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     let budget = Budget::new(thread_count);
     let mut node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
     node_config.budget = Some(budget.clone());
+    node_config.shared_verdicts = Some(Default::default());
     reserve_cpus(active_count, thread_count, &addresses.advertise);
     memory::retain_and_prefault_memory(memory_bytes, budget_bytes)?;
     let disk_budget = Arc::new(DiskBudget::new(shard_count).with_merge_thread_setup(prepare_merge_thread));

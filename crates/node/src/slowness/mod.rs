@@ -4,21 +4,27 @@
 //! compares its peers, and tells each its verdict. A node is degraded once half of its peers find it slow, and until
 //! they have not for its recovery delay. See `journal/decisions/401-slow-nodes.md`.
 //!
+//! A verdict on one shard also counts for the other shards of its process, while few nodes of the cluster are degraded.
+//!
 //! A report also tells whether its sender's store is behind, so that its leaders shed their batch writes.
 //!
-//! Invariant: only that, and the choice of leaders, followers and relays, depend on these measurements.
+//! Invariant: only that, and the choice of leaders, followers, relays and gateways, depend on these measurements.
 
 mod history;
 mod meter;
 mod outliers;
+mod shared_verdicts;
 #[cfg(test)]
 mod tests;
+
+pub use self::shared_verdicts::SharedVerdicts;
 
 use self::history::DelayHistory;
 use self::meter::{LocalMeter, MeanDuration, Measurements};
 use self::outliers::{Baseline, NodeSample};
+use self::shared_verdicts::VerdictReader;
 use coppicedb_controller::ThreadUsage;
-use coppicedb_protocol::{Degradation, MonotonicTime, NodeId};
+use coppicedb_protocol::{ClusterMap, Degradation, MonotonicTime, NodeId};
 use coppicedb_replica::ReplicaConfig;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -37,6 +43,12 @@ const DISPLACEMENT_WINDOWS: u32 = 3;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
+/// A whole process gives up its groups or its clients only if at most one node in this many is then degraded.
+const NODES_PER_RELIEVED_NODE: usize = 4;
+/// A degraded node is saturated once all its round trips have queued for this long, in this many windows in a row. Its
+/// groups have left by then, so its clients cause that queue.
+const SATURATION_DELAY: Duration = Duration::from_millis(50);
+const SATURATION_WINDOW_COUNT: u32 = 3;
 /// A store that stays behind for longer is no longer reported. Shedding has not helped it, and would stop every load.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
 /// A reported backlog counts for this many report intervals, in case its node has fallen silent.
@@ -90,10 +102,16 @@ pub(crate) struct SlownessMonitor {
     storage_behind_since: Option<MonotonicTime>,
     /// See [`coppicedb_replica::ReplicaStatistics::repeated_deposition_count`].
     deposition_count: u64,
+    verdict_reader: VerdictReader,
+    /// Whether the other processes can take over the work of this one, as of the latest map.
+    has_spare_nodes: bool,
+    /// The consecutive windows that count towards `SATURATION_WINDOW_COUNT`.
+    queued_window_count: u32,
+    is_saturated: bool,
 }
 
 impl SlownessMonitor {
-    pub fn new(config: &ReplicaConfig, now: MonotonicTime) -> Self {
+    pub fn new(config: &ReplicaConfig, shared_verdicts: SharedVerdicts, now: MonotonicTime) -> Self {
         Self {
             meter: LocalMeter::default(),
             report_interval: config.heartbeat_interval / 2,
@@ -108,6 +126,10 @@ impl SlownessMonitor {
             recovery_windows: MIN_RECOVERY_WINDOWS,
             storage_behind_since: None,
             deposition_count: 0,
+            verdict_reader: VerdictReader::new(shared_verdicts),
+            has_spare_nodes: false,
+            queued_window_count: 0,
+            is_saturated: false,
         }
     }
 
@@ -118,6 +140,19 @@ impl SlownessMonitor {
     /// Returns how often this node has become degraded.
     pub fn get_degradation_count(&self) -> u64 {
         self.degradation_count
+    }
+
+    /// Returns whether a queue has outlasted the handoff. That holds until the node recovers, because a node without
+    /// clients has no queue.
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// Counts the degraded data nodes of `map`, with all those of the process `process_id`.
+    pub fn apply_map(&mut self, map: &ClusterMap, process_id: NodeId) {
+        let nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
+        let relieved_nodes = nodes.clone().filter(|node| node.degradation.is_some() || node.process_id == process_id);
+        self.has_spare_nodes = relieved_nodes.count() * NODES_PER_RELIEVED_NODE <= nodes.count();
     }
 
     pub fn get_usage(&self) -> ThreadUsage {
@@ -195,6 +230,7 @@ impl SlownessMonitor {
         }
         self.window_started_at = now;
         self.measurements = self.meter.finish_window(now, elapsed);
+        self.check_saturation();
         self.peers.retain(|_, peer| peer.remaining_windows > 0);
         for (node_id, peer) in &mut self.peers {
             peer.remaining_windows -= 1;
@@ -209,6 +245,24 @@ impl SlownessMonitor {
         self.judge_peers();
         self.count_verdicts();
         true
+    }
+
+    /// A window without any round trip leaves the count unchanged, since a long queue can cause it.
+    fn check_saturation(&mut self) {
+        let delays =
+            self.peers.iter().filter_map(|(id, peer)| Some(peer.least_round_trip? - self.idle_round_trips[id]));
+        match delays.min() {
+            _ if self.degradation.is_none() => self.queued_window_count = 0,
+            Some(delay) if delay < SATURATION_DELAY => self.queued_window_count = 0,
+            Some(_) => self.queued_window_count = self.queued_window_count.saturating_add(1),
+            None => {}
+        }
+        if self.queued_window_count >= SATURATION_WINDOW_COUNT && self.has_spare_nodes && !self.is_saturated {
+            self.is_saturated = true;
+            tracing::warn!(
+                "this node is saturated without its leaderships, and sheds clients that have other endpoints"
+            );
+        }
     }
 
     /// The local node is one of the samples, with the round trip to its nearest peer.
@@ -251,17 +305,22 @@ impl SlownessMonitor {
         // Half suffices: a node of a large cluster has about four peers, and a slow one among them sees no outlier.
         let is_slow =
             2 * causes.len() >= self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
-        if !is_slow {
+        causes.sort_unstable();
+        let own_cause = causes.get(causes.len() / 2).copied().filter(|_| is_slow);
+        let shared_cause = self.verdict_reader.exchange_verdicts(own_cause);
+        if let Some(cause) = own_cause.or(shared_cause.filter(|_| self.has_spare_nodes || self.degradation.is_some())) {
+            self.mark_degraded(cause);
+        } else if is_slow {
+            // A node without peers has no evidence of its recovery.
+            self.healthy_windows = 0;
+        } else {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
             let required_windows = if self.is_cap_reached() { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
             if self.healthy_windows >= required_windows && self.degradation.take().is_some() {
+                self.is_saturated = false;
                 tracing::info!("this node is no longer degraded");
             }
-            return;
         }
-        causes.sort_unstable();
-        // A degraded node without peers has no verdicts.
-        self.mark_degraded(causes.get(causes.len() / 2).copied().unwrap_or(Degradation::Network));
     }
 
     /// The first cause stays, because each change of it would be a new version of the map.

@@ -1,7 +1,7 @@
 //! Monitors that exchange one report each way in each window of one second.
 
-use super::SlownessMonitor;
-use coppicedb_protocol::{Degradation, MonotonicTime, NodeId};
+use super::{SharedVerdicts, SlownessMonitor};
+use coppicedb_protocol::{ClusterMap, Degradation, MonotonicTime, NodeId, NodeRecord};
 use coppicedb_replica::ReplicaConfig;
 use coppicedb_storage::LogSequence;
 use std::time::Duration;
@@ -35,8 +35,25 @@ struct Mesh {
 
 impl Mesh {
     fn new(node_count: usize) -> Self {
+        Self::with_shards(node_count, 1)
+    }
+
+    /// Consecutive nodes are the shards of one process.
+    fn with_shards(node_count: usize, shard_count: usize) -> Self {
         let now = MonotonicTime::default();
-        let monitors = (0..node_count).map(|_| SlownessMonitor::new(&ReplicaConfig::default(), now)).collect();
+        let get_process_id = |index: usize| NodeId((index - index % shard_count) as u64);
+        let create_record =
+            |index| NodeRecord { process_id: get_process_id(index), ..NodeRecord::from_id(NodeId(index as u64)) };
+        let nodes = (0..node_count).map(create_record).map(|node| (node.id, node)).collect();
+        let map = ClusterMap { nodes, ..ClusterMap::default() };
+        let verdicts: Vec<_> = (0..node_count).map(|_| SharedVerdicts::default()).collect();
+        let create_monitor = |index: usize| {
+            let mut monitor =
+                SlownessMonitor::new(&ReplicaConfig::default(), verdicts[index / shard_count].clone(), now);
+            monitor.apply_map(&map, get_process_id(index));
+            monitor
+        };
+        let monitors = (0..node_count).map(create_monitor).collect();
         let mut mesh = Self { monitors, now };
         mesh.run_windows(10, &[]);
         mesh
@@ -203,6 +220,31 @@ fn test_loaded_peers_take_only_the_groups_of_a_far_longer_queue() {
     assert_eq!(run_with_outlier(Hardware { send_delay_ms: 40, ..HEALTHY }), []);
     assert_eq!(run_with_outlier(Hardware { send_delay_ms: 100, ..HEALTHY }), [(0, Degradation::Network)]);
     assert_eq!(run_with_outlier(Hardware { send_delay_ms: 100, request_count: 10, ..HEALTHY }), []);
+}
+
+#[test]
+fn test_shards_of_a_process_are_degraded_and_recover_together() {
+    let mut mesh = Mesh::with_shards(8, 2);
+    let expected_nodes = [(0, Degradation::Cpu), (1, Degradation::Cpu)];
+    assert_eq!(mesh.run_windows(7, &[PAUSING]), expected_nodes);
+    assert_eq!(mesh.run_windows(100, &[PAUSING]), expected_nodes);
+    assert_eq!(mesh.run_windows(40, &[]), []);
+    assert_eq!(Mesh::with_shards(6, 2).run_windows(20, &[PAUSING]), [(0, Degradation::Cpu)], "too few other nodes");
+}
+
+#[test]
+fn test_node_is_saturated_only_if_its_queue_outlasts_the_handoff() {
+    let queueing = Hardware { send_delay_ms: 80, ..HEALTHY };
+    for (node_count, window_count, is_expected) in [(5, 5, false), (5, 8, true), (3, 20, false)] {
+        let mut mesh = Mesh::new(node_count);
+        mesh.run_windows(window_count, &[queueing]);
+        assert_eq!(mesh.run_windows(20, &[]).len(), 1);
+        let flags: Vec<_> = mesh.monitors.iter().map(SlownessMonitor::is_saturated).collect();
+        assert_eq!(flags[0], is_expected, "node_count={node_count}, window_count={window_count}");
+        assert!(!flags[1..].contains(&true));
+        mesh.run_windows(20, &[]);
+        assert!(!mesh.monitors[0].is_saturated());
+    }
 }
 
 #[test]

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use coppicedb_node::{Node, NodeConfig, Shard, ShardConfig, combine_restart_checks, summarize_truncated_records};
+use coppicedb_node::{
+    Node, NodeConfig, Shard, ShardConfig, SharedVerdicts, combine_restart_checks, summarize_truncated_records,
+};
 use coppicedb_protocol::{MonotonicTime, NodeId, PeerAddress, format_shard_address, parse_shard_address};
 use coppicedb_storage::{OpenError, Opened, Storage, StorageConfig};
 use coppicedb_store::memory::StoreDiskImage;
@@ -248,11 +250,13 @@ impl World {
     fn open_shards(&mut self, machine: MachineIndex, storages: Vec<Opened>) -> Option<Vec<ShardThread>> {
         let mut threads = Vec::new();
         let mut shard_ids = BTreeMap::new();
+        let shared_verdicts = Some(SharedVerdicts::default());
         for (index, Opened { storage, log_worker, checkpoint_worker, recovery }) in (0..).zip(storages) {
             let active_count = self.machines[machine].shard_count.into();
             let is_current = recovery.is_current;
             let config = ShardConfig { index, active_count, process_id: shard_ids.get(&0).copied() };
-            let node_config = self.build_node_config(machine);
+            let node_config =
+                NodeConfig { shared_verdicts: shared_verdicts.clone(), ..self.build_node_config(machine) };
             let unix_time = self.choose_unix_time();
             let seed = self.rng.u64(..);
             let shard = Shard::open(config, node_config, storage, recovery, MonotonicTime(0), unix_time, seed)
