@@ -26,9 +26,11 @@ The last record needs none of those, and an unknown epoch costs a lookup and no 
 The independent test of clients broke the first version with a `LATEST` iterator that had returned no record, and whose epoch began above the restored map's version. Neither check applied, and the iterator even took the new epoch.
 A `LATEST` iterator now starts with the shard's last record, which takes two more reads, and no iterator takes the epoch of a map that is below its own.
 
+That test also found that a position in a shard which the undone history had created got `ResourceNotFoundException`. Generations expire in their order, so a missing one that is later than the oldest was undone, and such a position now gets `ValidationException` too.
+
 ## Test, cost and what remains
 
-`test_consumer_continues_after_a_restart_and_fails_after_a_rollback`.
+`test_consumer_continues_after_a_restart_and_fails_after_a_rollback` and `test_consumer_of_a_shard_that_a_rollback_has_undone_is_not_told_to_skip_it`.
 
 An iterator is about 55 bytes longer, and its first GetRecords after an election of the controller takes two more reads. Nodes of release 0.2.0 reject the longer text, so it is issued only under format version 10.
-A consumer that resumes without a stored position, or with an iterator of version 9, gets no error.
+A consumer that resumes without a stored position, or with an iterator of version 9, gets no error. A stream that was enabled only in the undone history looks like a deleted one.

@@ -115,9 +115,17 @@ impl GetShardIteratorInput {
     }
 }
 
-/// Returns the generation of `shard_id` among those that its stream has now.
-fn select_generation(generations: Vec<Generation>, shard_id: ShardId) -> ApiResult<Generation> {
+/// Returns the generation of `shard_id` among those that its stream has now. `has_position` says that the request has an
+/// iterator or a sequence number, and so that the shard has existed.
+fn select_generation(generations: Vec<Generation>, shard_id: ShardId, has_position: bool) -> ApiResult<Generation> {
     let oldest = generations[0].get_schema();
+    // Generations expire in their order, so only a rollback removes a later one.
+    if has_position
+        && shard_id.generation_unix_ms > oldest.generation_unix_ms
+        && !generations.iter().any(|generation| generation.has_shard(ShardId { index: 0, ..shard_id }))
+    {
+        return Err(create_history_error());
+    }
     let has_expired = (oldest.created_unix_ms..oldest.generation_unix_ms).contains(&shard_id.generation_unix_ms);
     generations.into_iter().find(|generation| generation.has_shard(shard_id)).ok_or_else(|| match has_expired {
         true => StreamError::Trimmed.into(),
@@ -131,7 +139,8 @@ fn select_generation(generations: Vec<Generation>, shard_id: ShardId) -> ApiResu
 /// The Kinesis adapter would take `TrimmedDataAccessException` or `ResourceNotFoundException` for a reason to skip ahead.
 fn create_history_error() -> ApiError {
     ApiError::from_invalid_input(
-        "ShardIterator is from a history of the cluster that a rollback or a recovery has undone; copy the table again",
+        "the ShardIterator or SequenceNumber is from a history of the cluster that a rollback or a recovery has undone; \
+         copy the table again",
     )
 }
 
@@ -248,7 +257,7 @@ impl<B: Backend> Call<'_, B> {
         let oldest = generations[0].get_schema();
         // The generations before the oldest one have expired, with their records up to this time.
         let expired_unix_ms = oldest.parent_unix_ms.map(|_| oldest.generation_unix_ms);
-        let generation = select_generation(generations, shard_id)?;
+        let generation = select_generation(generations, shard_id, input.sequence_number.is_some())?;
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
         let mut history =
             IteratorHistory { epoch: get_latest_epoch(&self.server.backend.get_cluster_map()), last_record: None };
@@ -297,7 +306,7 @@ impl<B: Backend> Call<'_, B> {
         };
         match feeds.cloned().map(Generation).find(is_match) {
             Some(generation) => Ok(generation),
-            None => select_generation(self.fetch_stream(stream).await?, shard_id),
+            None => select_generation(self.fetch_stream(stream).await?, shard_id, true),
         }
     }
 

@@ -167,6 +167,55 @@ fn test_consumer_continues_after_a_restart_and_fails_after_a_rollback() {
 }
 
 #[test]
+fn test_consumer_of_a_shard_that_a_rollback_has_undone_is_not_told_to_skip_it() {
+    let sandbox = Sandbox::new();
+    let start_node = || {
+        let node = sandbox.spawn_node(0, &format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET));
+        wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+        node
+    };
+    let mut node = start_node();
+    sandbox.expect_success(&format!("init --endpoint {}", sandbox.get_url(0)));
+    let client = &mut Client::new(vec![sandbox.get_url(0)]);
+    client.create_table("items");
+    let arn = client.enable_stream("items");
+    node.signal_and_wait(Signal::TERM);
+    let [directory, snapshot] = ["node-0", "snapshot"].map(|name| sandbox.get_path(name));
+    assert!(Command::new("cp").arg("-a").args([&directory, &snapshot]).status().unwrap().success());
+
+    node = start_node();
+    client.wait_for_stream("items");
+    sandbox.expect_success(&format!("admin set-stream items --shards 16 --endpoint {}", sandbox.get_url(0)));
+    let mut child = None;
+    wait_until("the stream has a child shard", || {
+        let description = client.call_operation("DescribeStream", &json!({ "StreamArn": arn })).unwrap();
+        let shards = description["StreamDescription"]["Shards"].as_array().unwrap();
+        child = shards.iter().find(|shard| shard["ParentShardId"].is_string()).cloned();
+        child.is_some()
+    });
+    let child = child.unwrap();
+    let input = json!({
+        "StreamArn": arn,
+        "ShardId": child["ShardId"],
+        "ShardIteratorType": "AT_SEQUENCE_NUMBER",
+        "SequenceNumber": child["SequenceNumberRange"]["StartingSequenceNumber"],
+    });
+    let iterator = client.call_operation("GetShardIterator", &input).unwrap();
+
+    node.signal_and_wait(Signal::KILL);
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(&snapshot, &directory).unwrap();
+    sandbox.remove_restart_markers();
+    let _node = start_node();
+    for (operation, input) in [("GetShardIterator", input), ("GetRecords", iterator)] {
+        let error = client.call_operation(operation, &input).unwrap_err();
+        assert!(error.contains("ValidationException"), "operation={operation}, error={error}");
+    }
+    let error = open_latest(client, &arn, &child).unwrap_err();
+    assert!(error.contains("ResourceNotFoundException"), "error={error}");
+}
+
+#[test]
 fn test_latest_iterator_is_issued_while_its_shard_ends() {
     let sandbox = Sandbox::new();
     let _node = sandbox.spawn_node(0, &format!("--join 127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET));
