@@ -25,7 +25,10 @@ A trace of each reply showed 4 items and no execution time, and that the gap bet
 | The median of the gateway's latest calls precedes a group's first reply | The first Query has no other evidence. |
 | Only a reply with a remainder is recorded | A Query of one request, and every other request, does no new work. |
 
-**Cost.** After a link has become slow, or under a new overload, a Query that no longer fits its deadline gets retryable errors for 10 to 20 s. Then it ends early.
+**Cost.** After a link has become slow, or under a new overload, a Query that no longer fits its deadline gets retryable errors for 10 to 20 s. Then it ends early. With the two links of 250 ms above, four Queries were refused and the fifth returned a page.
+A shorter window would lower that cost, and would let outages shorten a Query's first retry.
+
+**Result.** The finder's script passed 18 of 18 runs, and its control 3 of 3. A variant with 26 pauses of 0.15 s passed its one run.
 
 **What remains.** Outages still pass for a slow link if they delay every reply of a group for over 10 s, or every reply since the gateway's start. A pause counts as work if it interrupts a leader between two steps of one request, which none of 95 traced delays did. No item is skipped.
 

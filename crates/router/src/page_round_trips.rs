@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-/// A link counts as slower once every reply of a window has been. The third try of an SDK starts after this time.
+/// A link counts as slower once every reply of a window has been. A window outlasts a Query and its first retry.
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
 /// Replies below this size are compared with each other, and larger ones with those of the same power of two.
 const MIN_SIZE_CLASS_BYTES: usize = 8 << 10;
