@@ -41,7 +41,10 @@ impl Item {
         let mut attributes: smallvec::SmallVec<[_; 4]> = attributes.into_iter().collect();
         attributes.sort_by_key(|&(name, _)| name);
         attributes.dedup_by_key(|&mut (name, _)| name);
-        let mut encoded = vec![0; HEADER_BYTES];
+        // The capacity is exact if each length fits one byte: those of the name and the value, beside the value's tag.
+        let entry_bytes: usize = attributes.iter().map(|(name, value)| name.len() + value.0.payload.len() + 3).sum();
+        let mut encoded = Vec::with_capacity(HEADER_BYTES + entry_bytes);
+        encoded.resize(HEADER_BYTES, 0);
         for (name, value) in attributes {
             write_chunk(name.as_bytes(), &mut encoded);
             value.0.write(&mut encoded);

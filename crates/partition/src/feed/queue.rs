@@ -6,10 +6,46 @@ use crate::layout::{FEED_QUEUES, RecordKind};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, get_next_key};
 use coppicedb_protocol::{Effect, FeedWrites, GroupStore, QueueBatch, Timestamp, decode_stored, encode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// A change of the leader makes the size too low by at most this, until the queue is next empty.
 const MAX_UNSAVED_BYTES: u64 = 64 << 10;
+
+/// The most records of a [`QueueTail`]. A queue that keeps up has those of about 30 ms.
+const MAX_TAIL_RECORD_COUNT: usize = 4_096;
+
+/// The latest records of a queue, whose acknowledgment therefore needs no read.
+///
+/// Invariant: it lists every record with a sequence above `after`, and no other.
+struct QueueTail {
+    after: Timestamp,
+    /// The sequence and the size of each record, in ascending order.
+    records: VecDeque<(Timestamp, usize)>,
+}
+
+impl QueueTail {
+    fn push_record(&mut self, sequence: Timestamp, size_bytes: usize) {
+        self.after = self.after.min(Timestamp(sequence.0 - 1));
+        if self.records.len() == MAX_TAIL_RECORD_COUNT
+            && let Some((first_sequence, _)) = self.records.pop_front()
+        {
+            self.after = first_sequence;
+        }
+        self.records.push_back((sequence, size_bytes));
+    }
+
+    /// Removes the record `sequence` and returns its size, if it is listed.
+    fn remove_record(&mut self, sequence: Timestamp) -> Option<usize> {
+        let index = self.records.binary_search_by_key(&sequence, |&(listed, _)| listed).ok()?;
+        self.records.remove(index).map(|(_, size_bytes)| size_bytes)
+    }
+}
+
+impl Default for QueueTail {
+    fn default() -> Self {
+        Self { after: Timestamp(u64::MAX), records: VecDeque::new() }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct QueueRecord {
@@ -24,6 +60,7 @@ pub(crate) struct FeedQueue {
     /// `record.size_bytes` as it is stored, or `None` if `record` is not stored yet.
     saved_bytes: Option<u64>,
     is_known_empty: bool,
+    tail: QueueTail,
 }
 
 fn build_queue_key(feed_id: TableId, sequence: Timestamp) -> Key {
@@ -48,14 +85,22 @@ pub(crate) fn build_queue_range(feed_id: TableId, after: Timestamp, through: Tim
 impl FeedQueue {
     pub(super) fn new(feed_id: TableId) -> Self {
         let record = QueueRecord { feed_id, size_bytes: 0, head: Timestamp::default() };
-        Self { record, saved_bytes: None, is_known_empty: true }
+        Self { record, saved_bytes: None, is_known_empty: true, tail: QueueTail::default() }
     }
 
     pub(super) fn load_all(store: &mut dyn GroupStore) -> BTreeMap<TableId, Self> {
         let records = RecordKind::FeedQueue.load_records::<QueueRecord>(store).into_iter();
         records
             .map(|record| {
-                (record.feed_id, Self { saved_bytes: Some(record.size_bytes), record, is_known_empty: false })
+                (
+                    record.feed_id,
+                    Self {
+                        saved_bytes: Some(record.size_bytes),
+                        record,
+                        is_known_empty: false,
+                        tail: QueueTail::default(),
+                    },
+                )
             })
             .collect()
     }
@@ -82,6 +127,7 @@ impl FeedQueue {
         }
         let value = encode(writes);
         self.record.size_bytes += value.len() as u64;
+        self.tail.push_record(sequence, value.len());
         store.write(Effect::Insert { column: FEED_QUEUES, key: build_queue_key(self.record.feed_id, sequence), value });
         if self.saved_bytes.is_none_or(|saved_bytes| self.record.size_bytes > saved_bytes + MAX_UNSAVED_BYTES) {
             self.save(store);
@@ -115,8 +161,13 @@ impl FeedQueue {
     pub(crate) fn remove_records(&mut self, store: &mut dyn GroupStore, sequences: &[Timestamp]) {
         for &sequence in sequences {
             let key = build_queue_key(self.record.feed_id, sequence);
-            if let Some(value) = store.get(FEED_QUEUES, &key) {
-                self.record.size_bytes = self.record.size_bytes.saturating_sub(value.len() as u64);
+            let size_bytes = if sequence > self.tail.after {
+                self.tail.remove_record(sequence)
+            } else {
+                store.get(FEED_QUEUES, &key).map(|value| value.len())
+            };
+            if let Some(size_bytes) = size_bytes {
+                self.record.size_bytes = self.record.size_bytes.saturating_sub(size_bytes as u64);
                 store.write(Effect::Delete { column: FEED_QUEUES, key });
             }
         }
@@ -126,20 +177,71 @@ impl FeedQueue {
 
     /// Moves the head towards the first record, as far as the work of one turn allows.
     fn advance_head(&mut self, store: &mut dyn GroupStore) {
+        let head = if self.record.head >= self.tail.after {
+            self.tail.records.front().map(|(sequence, _)| Timestamp(sequence.0 - 1))
+        } else {
+            self.scan_for_head(store)
+        };
+        match head {
+            Some(head) => self.record.head = head,
+            None => (self.is_known_empty, self.record.size_bytes) = (true, 0),
+        }
+    }
+
+    /// Returns a sequence below those of all records, or `None` if there is no record.
+    fn scan_for_head(&self, store: &mut dyn GroupStore) -> Option<Timestamp> {
         let range = build_queue_range(self.record.feed_id, self.record.head, Timestamp(u64::MAX));
         let mut head = None;
         let pause_key = store.scan_step(FEED_QUEUES, &range, Direction::Forward, &mut |key, _| {
             head = Some(compute_sequence_before(key));
             false
         });
-        match head.or(pause_key.map(|key| compute_sequence_before(&key))) {
-            Some(head) => self.record.head = head,
-            None => (self.is_known_empty, self.record.size_bytes) = (true, 0),
-        }
+        head.or(pause_key.map(|key| compute_sequence_before(&key)))
     }
 
     pub(super) fn delete_queue(self, store: &mut dyn GroupStore) {
         store.write(Effect::DeleteRange { column: FEED_QUEUES, range: self.record.feed_id.get_range() });
         RecordKind::FeedQueue.delete_record(store, &encode(&self.record.feed_id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::MemoryGroupStore;
+
+    #[test]
+    fn test_queue_matches_a_set_across_leaders_and_acknowledgments_in_any_order() {
+        const FEED: TableId = TableId(2);
+        for seed in 0..10 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (store, mut queue) = (&mut MemoryGroupStore::default(), FeedQueue::new(FEED));
+            let (mut expected, mut sequence) = (Vec::new(), Timestamp(0));
+            for _ in 0..60 {
+                for _ in 0..rng.usize(1..=[5, 2 * MAX_TAIL_RECORD_COUNT][usize::from(seed == 0)]) {
+                    sequence.0 += rng.u64(1..3);
+                    queue.append_record(store, sequence, &vec![(Key::EMPTY, None)]);
+                    expected.push(sequence);
+                }
+                let retained_percent = [0, 10, 90][rng.usize(..3)];
+                let mut removed = Vec::from_iter(expected.extract_if(.., |_| rng.u8(..100) >= retained_percent));
+                removed.extend(removed.first().copied());
+                rng.shuffle(&mut removed);
+                queue.remove_records(store, &removed);
+                let record_bytes = encode(&vec![(Key::EMPTY, None::<u8>)]).len();
+                assert_eq!(queue.get_size_bytes(), (expected.len() * record_bytes) as u64, "seed={seed}");
+                assert_eq!(queue.get_head().is_none(), expected.is_empty(), "seed={seed}");
+                assert!(expected.first().is_none_or(|&first| queue.get_head() < Some(first)), "seed={seed}");
+                let mut actual = Vec::new();
+                store.scan(FEED_QUEUES, &KeyRange::ALL, Direction::Forward, &mut |key, _| {
+                    actual.push(parse_sequence(key));
+                    true
+                });
+                assert_eq!(actual, expected, "seed={seed}");
+                if rng.u8(..8) == 0 {
+                    queue = FeedQueue::load_all(store).remove(&FEED).unwrap();
+                }
+            }
+        }
     }
 }
