@@ -34,7 +34,7 @@ These are single runs of 6 s with development builds, on four cores of an overlo
 | `hot_item.py` without a stream | 19,854 commits/s | 18,164 commits/s |
 | `purlane` with 2,000 players, an index and a stream, closed loop | 4,696 item writes/s | 5,190 item writes/s |
 
-[Alternating runs of release builds](../decisions/1100-what-the-fixes-of-format-10-cost.md) agree. The third option above is the way to regain the first row's rate.
+[Alternating runs of release builds](../decisions/1100-what-the-fixes-of-format-10-cost.md) agree. [Delegated commits](../decisions/1131-delegated-commits.md) later regained a part of the first row's rate, without the drawback of the third option.
 
 **Left as it is.** On a table without feeds, the `ConsumedCapacity` of a plain update that shares an item is computed from the stored item, without the prepared updates.
 

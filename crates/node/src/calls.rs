@@ -107,6 +107,10 @@ impl Node {
                 let message = RouterMessage::AskVotes { group_id: id.group_id, attempt, keys };
                 self.peers.send_message(attempt.node_id, Message::Router(message));
             }
+            LeaderOutput::AskDelegation { attempt, keys } => {
+                let message = RouterMessage::AskDelegation { group_id: id.group_id, attempt, keys };
+                self.peers.send_message(attempt.node_id, Message::Router(message));
+            }
             LeaderOutput::PublishRoute(route) => self.router.insert_route(route, &self.map),
             LeaderOutput::Reply { .. } => unreachable!("replies are sent when their barrier passes"),
         }

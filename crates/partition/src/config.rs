@@ -54,6 +54,9 @@ pub struct PartitionConfig {
     pub merge_delay: Duration,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
+    /// A prepare asks for the delegation of its commit only behind this many requests for one item. The other items of a
+    /// delegated attempt stay locked if this group loses its quorum, so ordinary contention must not reach it.
+    pub min_delegation_queue_length: usize,
     /// The bytes that one step of a split key scan or a page reads. A migration at the default rate reads a
     /// quarter of it.
     pub chunk_size_bytes: usize,
@@ -84,6 +87,7 @@ impl Default for PartitionConfig {
             traffic_window: Duration::from_millis(500),
             merge_delay: Duration::from_secs(60),
             max_queue_length: 4_096,
+            min_delegation_queue_length: 4,
             chunk_size_bytes: 256 << 10,
             max_handoff_bytes: 8 << 20,
             max_pending_update_bytes: 32 << 20,

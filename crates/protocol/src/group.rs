@@ -233,6 +233,10 @@ pub enum GroupRequest {
     /// Once `keys` are prepared too, later puts need not wait for the attempt's puts. It goes to one group and is never
     /// split. Answered by `Done`.
     OtherVotes { attempt: AttemptId, keys: Keys, timestamp: Timestamp },
+    /// Like `OtherVotes`, for every key of the attempt including its ledger key. The coordinator no longer aborts the
+    /// attempt unless one of `keys` can never be prepared, so the group commits its data keys as soon as all are. Since
+    /// format version 10.
+    DelegateCommit { attempt: AttemptId, keys: Keys, timestamp: Timestamp },
 }
 
 impl ScanRequest {
@@ -265,6 +269,7 @@ impl GroupRequest {
                 | Self::Revoke { .. }
                 | Self::Withdraw { .. }
                 | Self::OtherVotes { .. }
+                | Self::DelegateCommit { .. }
         )
     }
 

@@ -183,6 +183,9 @@ pub struct PartitionCounters {
     pub relogged_intent_count: u64,
     /// Puts that were prepared while earlier puts held their item.
     pub ordered_put_count: u64,
+    /// Commits that a coordinator had delegated. The released format of this record lacks the field.
+    #[serde(skip)]
+    pub delegated_commit_count: u64,
     /// Prepared puts that were discarded because a later one committed first.
     pub superseded_put_count: u64,
     /// Releases of outcome markers that arrived as messages without a reply.

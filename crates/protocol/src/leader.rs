@@ -35,6 +35,8 @@ pub enum LeaderOutput {
     AwaitCommit(AttemptId),
     /// Asks the coordinator of an attempt, whose prepare of `keys` is queued, for [`GroupRequest::OtherVotes`].
     AskVotes { attempt: AttemptId, keys: Keys },
+    /// Asks the coordinator of an attempt, whose prepare of `keys` is queued, for [`GroupRequest::DelegateCommit`].
+    AskDelegation { attempt: AttemptId, keys: Keys },
     /// Adds a route to the node's cache, from where it spreads.
     PublishRoute(Route),
 }

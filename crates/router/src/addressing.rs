@@ -88,6 +88,7 @@ impl Resolver<'_> {
             GroupRequest::Decide { ledger_key, .. } => targets.push(resolve_key(ledger_key)),
             GroupRequest::Validate { .. }
             | GroupRequest::OtherVotes { .. }
+            | GroupRequest::DelegateCommit { .. }
             | GroupRequest::Command(_)
             | GroupRequest::Ping
             | GroupRequest::PollTask { .. }

@@ -6,6 +6,8 @@
 //!   will not be sent again, or the ledger key's owner has answered with an abort.
 //! - After a lost vote, the coordinator proposes an abort and obeys the answer, since a recoverer may have committed.
 //!   If the ledger key's owner may be unavailable, it also revokes the intents, which no recoverer can then commit.
+//! - A participant to which the commit was delegated can have applied it without a verdict. The coordinator then never
+//!   revokes, and after a lost vote it proposes what a recoverer would; see [`delegation`].
 //! - No data key is prepared while a participant is known to lack a quorum. An attempt may then ask only the ledger
 //!   key's owner whether the token was used. It locks nothing, and never commits.
 //! - A cancellation needs the vote of every participant, since its reasons tell which actions have passed.
@@ -14,6 +16,9 @@
 //!   before it reports a cancellation. A numbered HTTP request fences its own number, since a proxy can have copied it.
 //! - That attempt also fences the token. A request that may have arrived before the fence is evaluated, and never commits.
 
+mod delegation;
+
+use self::delegation::Delegation;
 use crate::addressing::find_key_indices;
 use crate::cancellation::{Cancellation, can_fail};
 use crate::operation::{Step, Transition, convert_error};
@@ -80,6 +85,7 @@ pub(crate) struct Coordinator {
     cancellation: Cancellation,
     /// The groups that await [`GroupRequest::OtherVotes`], each with the keys of its queued prepare.
     vote_queries: Vec<(GroupId, Keys)>,
+    delegation: Delegation,
 }
 
 impl Coordinator {
@@ -114,6 +120,7 @@ impl Coordinator {
             timestamp: Timestamp::default(),
             cancellation: Cancellation::default(),
             vote_queries: Vec::new(),
+            delegation: Delegation::default(),
         };
         coordinator.start_attempt(step, priority, None);
         coordinator
@@ -124,6 +131,9 @@ impl Coordinator {
             (GroupRequest::Prepare(prepare), Ok(GroupResponse::Vote(vote))) => self.handle_vote(step, &prepare, vote),
             (GroupRequest::Prepare(prepare), result) => {
                 self.handle_failure(step, &prepare, result.err().unwrap_or(GroupError::Unknown))
+            }
+            (GroupRequest::Probe { keys, .. }, result) if self.delegation.is_probing() => {
+                self.handle_probe_result(step, &keys, result)
             }
             (GroupRequest::Validate { keys, .. } | GroupRequest::Probe { keys, .. }, result) => {
                 self.cancellation.record_check(&keys, &result);
@@ -267,6 +277,7 @@ impl Coordinator {
         self.is_wounded = false;
         self.timestamp = Timestamp::default();
         self.vote_queries.clear();
+        self.delegation = Delegation::default();
         step.start_phase();
         let all_keys = std::iter::once(ledger_key).chain(writes.iter().map(|write| &write.key));
         let unavailable_key = step.find_unavailable_key(all_keys);
@@ -315,6 +326,7 @@ impl Coordinator {
                     self.timestamp = self.timestamp.max(timestamp);
                     self.answer_vote_queries(step);
                 }
+                self.delegate_commit(step);
             }
             Vote::No(rejections, version) => {
                 if let Some(deferred_rejections) = self.deferred_rejections.take() {
@@ -380,11 +392,11 @@ impl Coordinator {
         let is_executed = error == GroupError::Unknown;
         self.record_result(prepare, if is_executed { KeyState::Pending } else { KeyState::Released });
         if self.cancellation.rejections.is_empty() && is_executed {
-            let attempt = self.attempt;
-            let ledger_key = self.transaction.ledger_key.clone();
-            let request = GroupRequest::Decide { attempt, ledger_key, proposal: Some(Verdict::Abort) };
-            step.start_phase();
-            step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
+            if self.delegation.record_lost_vote() {
+                self.probe_pending_keys(step);
+                return Transition::Continue;
+            }
+            self.propose_verdict(step, Verdict::Abort);
             if self.key_states[self.transaction.writes.len()] != KeyState::Prepared {
                 self.revoke_intents(step);
             }
@@ -394,8 +406,21 @@ impl Coordinator {
         }
     }
 
+    fn propose_verdict(&self, step: &mut Step<'_>, verdict: Verdict) {
+        let (attempt, ledger_key) = (self.attempt, self.transaction.ledger_key.clone());
+        self.start_decision_phase(step, GroupRequest::Decide { attempt, ledger_key, proposal: Some(verdict) });
+    }
+
+    fn start_decision_phase(&self, step: &mut Step<'_>, request: GroupRequest) {
+        step.start_phase();
+        step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
+    }
+
     /// Unlocks the items of an attempt with a lost vote without a verdict, unless a recoverer has probed them.
     fn revoke_intents(&self, step: &mut Step<'_>) {
+        if self.delegation.is_probing() {
+            return;
+        }
         let keys = self.transaction.writes.iter().map(|write| write.key.clone()).collect();
         step.send_detached(None, GroupRequest::Revoke { attempt: self.attempt, keys });
     }

@@ -105,6 +105,9 @@ pub enum RouterMessage {
     /// Tells an attempt's coordinator that a request at the sender waits for the commit, which otherwise waits for
     /// other traffic.
     AwaitCommit(AttemptId),
+    /// Asks an attempt's coordinator to send [`GroupRequest::DelegateCommit`] for `keys` to the group. Since format
+    /// version 10.
+    AskDelegation { group_id: GroupId, attempt: AttemptId, keys: Keys },
 }
 
 /// What became of a request that was passed to [`Transport::send_request`].

@@ -197,6 +197,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         traffic_window: choose_duration(rng, 100.0..600.0),
         merge_delay: choose_duration(rng, 200.0..4e3),
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
+        min_delegation_queue_length: usize::from(rng.clone().u8(..4) == 0),
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,
         max_handoff_bytes: choose_magnitude(rng, 2e3..30e3) as usize,
         max_pending_update_bytes: PartitionConfig::default().max_pending_update_bytes,

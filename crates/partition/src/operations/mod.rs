@@ -4,6 +4,7 @@
 //! commit and the delivery to a feed, which are idempotent, can stop between two keys.
 
 mod archive;
+mod delegation;
 mod evaluation;
 mod feed;
 mod feed_waits;
@@ -23,6 +24,7 @@ use coppicedb_protocol::{
     Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupStore, Keys, LeaderContext, MonotonicTime,
     RequestId,
 };
+use delegation::Delegation;
 use evaluation::SavedResults;
 use feed_waits::FeedWait;
 use hash_key_order::HashKeyWait;
@@ -39,6 +41,8 @@ pub(crate) struct Operation {
     has_asked_votes: bool,
     /// The only data keys of a prepare's attempt that were not prepared, once its coordinator has named them.
     last_keys: Option<Keys>,
+    /// The coordinator of a prepare has sent it while the prepare waited.
+    delegation: Option<Box<Delegation>>,
 }
 
 impl Operation {
@@ -58,6 +62,7 @@ impl Operation {
             has_prefetched_records: false,
             has_asked_votes: false,
             last_keys: None,
+            delegation: None,
         }
     }
 

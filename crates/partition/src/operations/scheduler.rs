@@ -1,6 +1,7 @@
 //! Decides when a request is tried, and when it stops waiting. See [`crate::queue`] for the order.
 
 use super::archive::Archiver;
+use super::delegation::{Delegation, ask_delegation};
 use super::evaluation::TurnBudget;
 use super::feed::FeedExecutor;
 use super::hash_key_order::HashKeyWait;
@@ -203,6 +204,17 @@ impl Scheduler {
             GroupRequest::Prepare(prepare) => {
                 let (results, wait) = (&mut operation.saved_results, &mut operation.hash_key_wait);
                 let result = self.create_preparer(group).try_prepare(context, request_id, prepare, results, wait);
+                if let Some(delegation) = operation.delegation.as_deref().filter(|_| result.is_ok()) {
+                    self.commit_delegated_keys(context, group, delegation);
+                }
+                if let Err(BlockReason::Items(keys)) = &result
+                    && !operation.has_asked_votes
+                    && keys
+                        .iter()
+                        .any(|key| self.queues.get_queue_length(key) >= group.config.min_delegation_queue_length)
+                {
+                    operation.has_asked_votes = ask_delegation(context, prepare);
+                }
                 match (&result, &operation.last_keys) {
                     (Ok(_), Some(keys)) => drop(group.intents.mark_fully_prepared(prepare.attempt, keys)),
                     (Err(BlockReason::Items(keys)), _) => {
@@ -214,6 +226,11 @@ impl Scheduler {
             }
             GroupRequest::OtherVotes { attempt, keys, timestamp } => {
                 self.create_preparer(group).handle_other_votes(context, *attempt, keys, *timestamp);
+                Ok((GroupResponse::Done, Barrier::default()))
+            }
+            GroupRequest::DelegateCommit { attempt, keys, timestamp } => {
+                let delegation = Delegation { attempt: *attempt, keys: keys.clone(), timestamp: *timestamp };
+                self.handle_delegation(context, group, delegation);
                 Ok((GroupResponse::Done, Barrier::default()))
             }
             GroupRequest::Commit { attempt, keys, timestamp } => {
@@ -245,6 +262,24 @@ impl Scheduler {
             | GroupRequest::ListRetriedWrites { .. } => {
                 unreachable!("handle_request answers the requests that address no key")
             }
+        }
+    }
+
+    fn handle_delegation(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, delegation: Delegation) {
+        context.clock.observe_timestamp(delegation.timestamp);
+        self.commit_delegated_keys(context, group, &delegation);
+        for request_id in self.queues.list_prepares(delegation.attempt) {
+            if let Some(operation) = self.queues.get_operation_mut(request_id) {
+                operation.delegation = Some(Box::new(delegation.clone()));
+            }
+        }
+    }
+
+    /// The coordinator's own commit applies the keys that this leaves, such as those for which the batch has no room.
+    fn commit_delegated_keys(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, delegation: &Delegation) {
+        if let Some((keys, timestamp)) = delegation.find_commit(group) {
+            let result = self.create_resolver(group).try_commit(context, delegation.attempt, &keys, timestamp);
+            context.counters.delegated_commit_count += u64::from(result.is_ok());
         }
     }
 

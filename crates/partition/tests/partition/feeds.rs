@@ -89,7 +89,7 @@ fn mark_group(
     }
 }
 
-fn read_queue(cluster: &mut Cluster) -> Vec<(Timestamp, FeedWrites)> {
+pub fn read_queue(cluster: &mut Cluster) -> Vec<(Timestamp, FeedWrites)> {
     let request = FeedRequest::ReadQueue { feed_id: FEED, after: Timestamp(0), through: Timestamp(u64::MAX) };
     match call_group(cluster, ROOT, request) {
         FeedResponse::Batch(batch) => batch.records,

@@ -38,6 +38,7 @@ pub struct Cluster {
     pub recoveries: Vec<AttemptId>,
     pub wounds: Vec<AttemptId>,
     pub vote_queries: Vec<AttemptId>,
+    pub delegation_queries: Vec<(AttemptId, Keys)>,
     pub awaited_commits: Vec<AttemptId>,
     /// Calls that are not delivered yet: source, call id, destination and request.
     pub calls: VecDeque<(GroupId, u64, GroupId, GroupRequest)>,
@@ -125,6 +126,7 @@ impl Cluster {
             recoveries: Vec::new(),
             wounds: Vec::new(),
             vote_queries: Vec::new(),
+            delegation_queries: Vec::new(),
             awaited_commits: Vec::new(),
             calls: VecDeque::new(),
             owner_calls: Vec::new(),
@@ -189,6 +191,7 @@ impl Cluster {
                 LeaderOutput::Wound(attempt) => self.wounds.push(attempt),
                 LeaderOutput::AwaitCommit(attempt) => self.awaited_commits.push(attempt),
                 LeaderOutput::AskVotes { attempt, .. } => self.vote_queries.push(attempt),
+                LeaderOutput::AskDelegation { attempt, keys } => self.delegation_queries.push((attempt, keys)),
                 LeaderOutput::PublishRoute(route) => {
                     self.routes.0.replace_range(route.range, (route.group_id, route.generation))
                 }

@@ -2,6 +2,7 @@
 
 mod archive;
 mod cold_ranges;
+mod delegation;
 mod entry_sizes;
 mod escrow_reads;
 mod evaluation_limits;

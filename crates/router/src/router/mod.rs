@@ -221,6 +221,11 @@ impl Router {
                     coordinator.handle_vote_query(step, group_id, keys);
                 });
             }
+            RouterMessage::AskDelegation { group_id, attempt, keys } => {
+                return self.run_coordinator(context, attempt, |coordinator, step| {
+                    coordinator.handle_delegation_query(step, group_id, keys);
+                });
+            }
             RouterMessage::AwaitCommit(attempt) => {
                 return match self.coordinators.get(&attempt) {
                     Some(&index) => self.slots[index].awaiting_node_ids.push(sender),

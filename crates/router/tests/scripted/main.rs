@@ -2,6 +2,7 @@
 
 mod calls;
 mod cancellations;
+mod delegation;
 mod fixture;
 mod flow;
 mod pages;

@@ -214,6 +214,7 @@ impl ShardThread {
             ("request yielded", partition.wound_timeout_count),
             ("old intent logged again", partition.relogged_intent_count),
             ("put ordered behind another", partition.ordered_put_count),
+            ("commit delegated", partition.delegated_commit_count),
             ("put superseded", partition.superseded_put_count),
             ("markers released by a message", partition.marker_release_count),
             ("commit awaited", partition.awaited_intent_count),
