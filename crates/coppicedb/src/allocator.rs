@@ -4,13 +4,18 @@
 //! its owner. Most allocations therefore missed the CPU's caches. The block that this thread freed last is still in
 //! them. See `journal/decisions/220-allocator-cache.md`.
 //!
+//! A request's blocks are often freed by another thread than the one that allocated them. A full stack therefore passes
+//! its older half to a shared pool, from which an empty one is refilled. See `journal/decisions/1121-shared-block-pools.md`.
+//!
 //! Invariant: every thread allocates and frees a cacheable layout with the layout of its size class, so any block of a
-//! class can serve any layout of that class. A block in a stack is allocated in mimalloc, and has no other owner.
+//! class can serve any layout of that class. A block in a stack or a pool is allocated in mimalloc, and has no other owner.
 
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const MAX_CACHED_SIZE_BYTES: usize = 512 << 10;
 const BLOCK_ALIGNMENT_BYTES: usize = 16;
@@ -18,6 +23,8 @@ const CLASS_COUNT: usize = find_size_class(MAX_CACHED_SIZE_BYTES).index + 1;
 const MAX_STACK_LENGTH: usize = 255;
 /// A stack that holds this many bytes takes no further block. All stacks of a thread hold at most 8 MiB.
 const MAX_STACK_BYTES: usize = 128 << 10;
+/// The classes that have a [`SharedPool`]. All pools hold at most 4 MiB.
+const POOLED_CLASS_COUNT: usize = find_size_class(4 << 10).index + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct SizeClass {
@@ -30,6 +37,11 @@ impl SizeClass {
     fn from_layout(layout: Layout) -> Option<Self> {
         let is_cacheable = layout.size() <= MAX_CACHED_SIZE_BYTES && layout.align() <= BLOCK_ALIGNMENT_BYTES;
         is_cacheable.then(|| find_size_class(layout.size()))
+    }
+
+    /// Returns half of the number of blocks that a stack holds.
+    fn get_transfer_count(self) -> usize {
+        (MAX_STACK_BYTES / self.size_bytes).min(MAX_STACK_LENGTH) / 2
     }
 
     #[inline(always)]
@@ -47,6 +59,49 @@ const fn find_size_class(size_bytes: usize) -> SizeClass {
     let shift = (last_offset | 64).ilog2() as usize - 2;
     SizeClass { index: (shift - 4) * 4 + (last_offset >> shift), size_bytes: ((last_offset >> shift) + 1) << shift }
 }
+
+/// The addresses of free blocks of one class, in up to [`Self::MAX_BATCH_COUNT`] batches of its transfer count. No thread
+/// waits for its lock.
+#[repr(align(64))]
+struct SharedPool {
+    /// It changes only under the lock.
+    batch_count: AtomicUsize,
+    batches: Mutex<[[usize; MAX_STACK_LENGTH / 2]; Self::MAX_BATCH_COUNT]>,
+}
+
+impl SharedPool {
+    const MAX_BATCH_COUNT: usize = 4;
+
+    const fn new() -> Self {
+        Self { batch_count: AtomicUsize::new(0), batches: Mutex::new([[0; MAX_STACK_LENGTH / 2]; _]) }
+    }
+
+    /// Takes ownership of `blocks`, unless it returns `None`.
+    fn push_batch(&self, blocks: &[Cell<*mut u8>]) -> Option<()> {
+        let find_free_index =
+            || Some(self.batch_count.load(Ordering::Relaxed)).filter(|&count| count < Self::MAX_BATCH_COUNT);
+        let mut batches = find_free_index().and_then(|_| self.batches.try_lock().ok())?;
+        let index = find_free_index()?;
+        batches[index].iter_mut().zip(blocks).for_each(|(address, block)| *address = block.get().expose_provenance());
+        self.batch_count.store(index + 1, Ordering::Relaxed);
+        Some(())
+    }
+
+    /// Fills `blocks` with the latest batch, unless it returns `None`.
+    fn pop_batch(&self, blocks: &[Cell<*mut u8>]) -> Option<()> {
+        let find_last_index = || self.batch_count.load(Ordering::Relaxed).checked_sub(1);
+        let batches = find_last_index().and_then(|_| self.batches.try_lock().ok())?;
+        let index = find_last_index()?;
+        batches[index]
+            .iter()
+            .zip(blocks)
+            .for_each(|(&address, block)| block.set(ptr::with_exposed_provenance_mut(address)));
+        self.batch_count.store(index, Ordering::Relaxed);
+        Some(())
+    }
+}
+
+static SHARED_POOLS: [SharedPool; POOLED_CLASS_COUNT] = [const { SharedPool::new() }; _];
 
 /// The stacks are arrays, not linked through the blocks, so neither operation waits for a block's memory.
 struct ThreadCache {
@@ -73,6 +128,25 @@ impl ThreadCache {
         }
         has_room
     }
+
+    /// Refills the empty stack of `class` from its pool, and takes one block.
+    fn pop_shared_block(&self, class: SizeClass) -> Option<*mut u8> {
+        let pool = SHARED_POOLS.get(class.index)?;
+        pool.pop_batch(&self.stacks[class.index][..class.get_transfer_count()])?;
+        self.lengths[class.index].set(class.get_transfer_count() as u8);
+        self.pop_block(class)
+    }
+
+    /// Moves the older half of the full stack of `class` to its pool.
+    fn share_older_blocks(&self, class: SizeClass) -> Option<()> {
+        let pool = SHARED_POOLS.get(class.index)?;
+        let stack = &self.stacks[class.index][..self.lengths[class.index].get().into()];
+        let (older_blocks, newer_blocks) = stack.split_at(class.get_transfer_count());
+        pool.push_batch(older_blocks)?;
+        stack.iter().zip(newer_blocks).for_each(|(target, source)| target.set(source.get()));
+        self.lengths[class.index].set(newer_blocks.len() as u8);
+        Some(())
+    }
 }
 
 thread_local! {
@@ -87,7 +161,37 @@ pub fn enable_thread_cache() {
     }))));
 }
 
+/// Lets all threads allocate from the calling thread's partly used pages, and frees its empty ones. A worker would
+/// otherwise keep a page of up to 512 KiB for each size class while it waits. See `journal/decisions/1122-idle-heaps.md`.
+pub fn release_thread_pages() {
+    // SAFETY: the heap is the calling thread's own. Its blocks stay valid, and it can allocate again.
+    unsafe { libmimalloc_sys::mi_theap_quiescent_abandon(libmimalloc_sys::mi_theap_get_default()) }
+}
+
 pub struct Allocator;
+
+/// # Safety
+/// The size of `layout` must not be 0. If this thread has a stack for its class, that must be empty.
+#[inline(never)]
+unsafe fn allocate_uncached(layout: Layout) -> *mut u8 {
+    let class = SizeClass::from_layout(layout);
+    let shared_block = class.and_then(|class| THREAD_CACHE.get()?.pop_shared_block(class));
+    // SAFETY: the size is not 0, because that of `layout` is not.
+    shared_block.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
+}
+
+/// # Safety
+/// [`Allocator`] must have allocated `block` with `layout`. If this thread has a stack for its class, that must be full.
+#[inline(never)]
+unsafe fn free_uncached(block: *mut u8, layout: Layout) {
+    let class = SizeClass::from_layout(layout);
+    let push_block =
+        |(class, cache): (_, &ThreadCache)| cache.share_older_blocks(class).is_some() && cache.push_block(class, block);
+    if !class.zip(THREAD_CACHE.get()).is_some_and(push_block) {
+        // SAFETY: mimalloc allocated `block` with this layout.
+        unsafe { MiMalloc.dealloc(block, class.map_or(layout, SizeClass::get_layout)) }
+    }
+}
 
 // SAFETY: each block comes from mimalloc with at least the size and alignment of its layout; see the module's
 // invariant.
@@ -96,8 +200,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::from_layout(layout);
         let cached_block = class.and_then(|class| THREAD_CACHE.get()?.pop_block(class));
-        // SAFETY: the size is not 0, because that of `layout` is not.
-        cached_block.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
+        // SAFETY: the size of `layout` is not 0, and its stack had no block.
+        cached_block.unwrap_or_else(|| unsafe { allocate_uncached(layout) })
     }
 
     #[inline]
@@ -110,8 +214,8 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let class = SizeClass::from_layout(layout);
         if !class.zip(THREAD_CACHE.get()).is_some_and(|(class, cache)| cache.push_block(class, block)) {
-            // SAFETY: mimalloc allocated `block` with this layout.
-            unsafe { MiMalloc.dealloc(block, class.map_or(layout, SizeClass::get_layout)) }
+            // SAFETY: `block` has `layout`, and its stack had no room.
+            unsafe { free_uncached(block, layout) }
         }
     }
 
@@ -139,6 +243,7 @@ unsafe impl GlobalAlloc for Allocator {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
 
     #[test]
     fn test_size_classes_are_consecutive_and_hold_their_sizes() {
@@ -174,6 +279,38 @@ mod tests {
             size_bytes = class.size_bytes + 1;
         }
         assert!((1 << 20..=8 << 20).contains(&cached_bytes), "cached_bytes={cached_bytes}");
+    }
+
+    /// It needs a process of its own, as `cargo nextest` provides.
+    #[test]
+    fn test_blocks_that_one_thread_frees_serve_another_once_each() {
+        const BLOCK_COUNT: usize = 150;
+        let allocate_blocks = || {
+            enable_thread_cache();
+            (0..BLOCK_COUNT).map(|_| std::hint::black_box(Vec::<u8>::with_capacity(1_500))).collect::<Vec<_>>()
+        };
+        let list_addresses =
+            |blocks: &[Vec<u8>]| blocks.iter().map(|block| block.as_ptr().addr()).collect::<BTreeSet<_>>();
+        let blocks = allocate_blocks();
+        let freed_addresses = list_addresses(&blocks);
+        drop(blocks);
+        let blocks = std::thread::spawn(allocate_blocks).join().unwrap();
+        let addresses = list_addresses(&blocks);
+        assert_eq!(addresses.len(), BLOCK_COUNT);
+        assert!(addresses.intersection(&freed_addresses).count() >= find_size_class(1_500).get_transfer_count());
+        assert!(list_addresses(&allocate_blocks()).is_disjoint(&addresses));
+    }
+
+    /// It needs a process of its own, as `cargo nextest` provides.
+    #[test]
+    fn test_partly_used_page_of_a_waiting_thread_serves_another() {
+        const PAGE_BYTES: usize = 512 << 10;
+        let allocate_block = || std::hint::black_box(vec![1u8; 57_000]);
+        let block = allocate_block();
+        release_thread_pages();
+        let other_block = std::thread::spawn(allocate_block).join().unwrap();
+        assert_eq!(other_block.as_ptr().addr() / PAGE_BYTES, block.as_ptr().addr() / PAGE_BYTES);
+        assert_eq!(allocate_block(), block);
     }
 
     /// Each thread resizes and frees the blocks of the previous one. An overlap or a short block changes their content.

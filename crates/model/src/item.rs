@@ -101,6 +101,7 @@ impl Item {
     /// Appends the item as DynamoDB JSON.
     pub fn write_json(&self, output: &mut Vec<u8>) {
         output.reserve(self.0.len() * 2);
+        crate::preload_memory(&output.spare_capacity_mut()[..self.0.len().min(MAX_PRELOADED_BYTES)]);
         json::write_entries(self.get_entries(), output);
     }
 

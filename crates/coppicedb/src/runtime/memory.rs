@@ -54,7 +54,7 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
     }
     let target_bytes = limit_bytes - limit_bytes / 16;
-    let mut purger = Purger::start(limit_bytes - limit_bytes / 20, limit_bytes - limit_bytes / 10)?;
+    let mut purger = Purger::start(limit_bytes - limit_bytes / 20, limit_bytes - limit_bytes / 12)?;
     let run_thread = move || {
         lower_thread_priority();
         let mut previous_count = count_page_faults();
@@ -66,10 +66,11 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
             if count_page_faults() == previous_count {
                 continue;
             }
-            if read_resident_bytes() > target_bytes {
+            let resident_bytes = read_resident_bytes();
+            if resident_bytes > target_bytes {
                 has_reached_target = true;
                 purger.return_free_memory();
-            } else if !has_reached_target {
+            } else if !has_reached_target && resident_bytes + headroom_bytes as u64 <= target_bytes {
                 populated_end = populated_end.max(prefault_free_memory(headroom_bytes, populated_end));
             }
             previous_count = count_page_faults();
@@ -94,7 +95,7 @@ struct Purger {
     max_bytes: u64,
     /// The last purge has left more than `max_bytes`.
     is_over_limit: bool,
-    /// Tells the thread that restores huge pages, once, whether the process had any.
+    /// Tells the thread that restores huge pages, before the first purge, whether the process had any.
     split_sender: Option<mpsc::Sender<bool>>,
 }
 
@@ -112,15 +113,16 @@ impl Purger {
 
     /// Returns free huge pages, and smaller ones too if that is not enough.
     fn return_free_memory(&mut self) {
+        // mimalloc also splits a huge page whose parts were free at different times, so any purge can split some.
+        if let Some(sender) = self.split_sender.take() {
+            sender.send(read_huge_page_bytes() > 0).ok();
+        }
         // A purge skips the arenas in which nothing was freed since the previous one, whatever its page size was.
         if !self.is_over_limit {
             // SAFETY: the call has no pointer argument, and any thread may make it.
             unsafe { libmimalloc_sys::mi_arenas_purge() };
         }
         if self.is_over_limit || read_resident_bytes() > self.max_bytes {
-            if let Some(sender) = self.split_sender.take() {
-                sender.send(read_huge_page_bytes() > 0).ok();
-            }
             return_free_small_pages();
             self.is_over_limit = read_resident_bytes() > self.max_bytes;
         }

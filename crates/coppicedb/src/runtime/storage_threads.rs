@@ -4,6 +4,7 @@ use super::inline_reads::InlineReads;
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
 use crate::affinity::{has_reserved_cpus, join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
+use crate::allocator::release_thread_pages;
 use crate::process::{lower_thread_priority, set_batch_scheduling, shorten_time_slice};
 use coppicedb_node::Output;
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, PrefetchJob, StorageEvent};
@@ -85,10 +86,14 @@ impl StorageThreads {
                 prepare_checkpoint_thread,
                 move |jobs, events| {
                     events.extend(jobs.drain(..).map(|job| worker.run(job)));
+                    release_thread_pages();
                 },
             )?);
         }
-        let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| events.extend(PrefetchJob::run_batch(jobs));
+        let run_prefetches = |jobs: &mut _, events: &mut Vec<_>| {
+            events.extend(PrefetchJob::run_batch(jobs));
+            release_thread_pages();
+        };
         for _ in 0..point_read_thread_count + EXTRA_SCAN_THREAD_COUNT {
             workers.push(threads.spawn_worker(
                 "prefetch-scan",
