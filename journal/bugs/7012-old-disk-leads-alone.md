@@ -43,5 +43,8 @@ A stamp of a run before the latest rejoin causes none, so a peer that returns lo
 
 `test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp` failed before. It restores the disk and the marker, with a new and with the same incarnation. No real virtual machine was restored.
 
+**A failed attempt at the rest.** In a cluster of three whose leader is down, no running node has seen the later state. A variant that trusted no restart marker made the expected-failure test of that case pass.
+But it makes every crash of a process beside a down peer an outage until an operator acts, and a real restore does not even restart the process. To cover that, every paused node would have to wait for its down peer too.
+
 **Tests of the rest.** They restore a disk together with its restart marker. `test_machine_that_is_restored_with_its_memory_is_repaired_by_a_running_leader` passes.
 `test_machine_that_is_restored_with_its_memory_serves_no_old_value_while_a_peer_is_down` and `test_isolated_backup_of_a_node_that_had_no_join_addresses_serves_no_old_value` are expected to fail.

@@ -24,6 +24,14 @@ That is also an ordinary restore, which they must repair. So the operator names 
 
 A name without such a proof stops nobody. The flag can therefore stay in a unit file, or reach the nodes in a rolling restart, and a new node needs none.
 
+**Fourth fix.** Without the flag, the later nodes of the third case went on serving although the restored ones were running and reachable, and `status` showed no conflict. They ask no removed node, so they saw one old disk.
+But a single old disk whose other voters are gone has no leader. A rolled-back peer now reports the groups in which it has one, and their removed voters count as rolled back.
+`test_later_nodes_refuse_clients_once_the_nodes_that_they_have_replaced_serve_again` failed before. A first version counted any voter that the map lacks, which by reading would have stopped a node that was down while the cluster grew.
+
+**A failed attempt at the rest.** If the one common node starts while the other restored nodes are down, it is repaired into the abandoned history. A variant that stopped the later nodes for any old disk whose other voters are removed made the expected-failure test pass.
+It also stops a whole cluster for one ordinary restore, because the two executions are the same for their first five seconds: `test_old_disk_whose_other_voters_are_removed_is_repaired` is that prefix.
+The later start of the other restored nodes equals that of removed machines from old images, which must stop nobody (`test_removed_nodes_on_old_disks_do_not_stop_their_cluster`).
+
 **Limits.** Later nodes that reach no restored node go on serving. The third case remains without the flag, and can remain if the later nodes get the same name; `test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones` shows it, and is expected to fail.
 
 **Tests,** in `crates/node/tests/cluster/rollbacks.rs` and `histories.rs`:

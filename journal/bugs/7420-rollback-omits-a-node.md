@@ -53,4 +53,12 @@ So any change on the omitted node follows a proof in its log. With snapshots of 
 **Limits.** A rollback by less than the age of the stored stamps, about two seconds, leaves no proof if its snapshots are of running nodes. Without `--history` it can leave too few, since those of distant nodes are relayed. If every group has an omitted voter, the input equals that of single restores, which the cluster must repair; only [`--history`](7293-abandoned-log-wins-an-election.md) tells them apart.
 By reading, the later map can still reach a member of the omitted node's groups that has been stopped since the snapshot. So it can if several omitted nodes are each other's peers, or if one keeps running while the others restart within about two seconds.
 
+**Attempts at those limits.**
+
+| Case | Attempt | Result |
+| --- | --- | --- |
+| No `--history`, and every group has an omitted voter | Refuse as soon as most voters of a group were rolled back. | `test_two_restored_voters_are_repaired_by_the_third` fails. Two old disks in a cluster of three are the same execution as that rollback, and the cluster must repair them. |
+| Snapshots of running nodes, under two seconds old | None was built. | A proof for every write needs a synced stamp of each peer before each acknowledgment, which is a second sync on the path of a write. Such snapshots tear transactions even if no node is left out. |
+| Before the upgrade is finalized | Exchange stamps at format version 9 too. | A node of 0.2.0 logged that it drops those frames as malformed, with all other messages in them. An omitted node of that release cannot refuse anything. Stamps between upgraded nodes only are possible, but would change the frozen format 9. |
+
 **Tests.** `crates/node/tests/cluster/incomplete_rollbacks.rs` has the incomplete rollbacks, and the ordinary restores and power losses that must stop no node. The simulator's seeds from 1,500,000,000 on omit a machine under faults.

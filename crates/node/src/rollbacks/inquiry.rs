@@ -22,6 +22,8 @@ pub(super) struct RolledBackPeer {
     pub is_lost_before_history: bool,
     /// The voters of each group of its process.
     pub groups: Vec<Vec<NodeId>>,
+    /// The voters of each of its replicas whose leader is one of them.
+    pub led_groups: Vec<Vec<NodeId>>,
     /// The nodes whose removal it knows. It can have been the only one to hear of that.
     pub removed_ids: Vec<NodeId>,
     pub answered_at: MonotonicTime,
@@ -99,6 +101,22 @@ impl Inquiry {
         }
     }
 
+    /// Returns the removed processes with which a rolled-back member has a leader again, and no other voter. They get no
+    /// query, but they run on old disks too. A single old disk with such voters has no leader.
+    fn list_revived_processes(
+        &self,
+        context: &InquiryContext<'_>,
+        is_rolled_back: impl Fn(&NodeId) -> bool,
+    ) -> BTreeSet<NodeId> {
+        let peers = self.rolled_back_peers.iter().filter(|(id, _)| context.is_member(**id));
+        let groups = peers.flat_map(|(_, peer)| {
+            let is_revived = move |id: &NodeId| context.removed_ids.contains(id) && !peer.removed_ids.contains(id);
+            let is_rolled_back = &is_rolled_back;
+            peer.led_groups.iter().filter(move |voters| voters.iter().all(|id| is_rolled_back(id) || is_revived(id)))
+        });
+        context.list_processes(groups.flatten().copied().filter(|id| context.removed_ids.contains(id)))
+    }
+
     /// Judges processes, since a restore rolls all shards of one back together.
     pub fn compute_verdict(&self, context: &InquiryContext<'_>) -> InquiryVerdict {
         let rolled_back_processes = context.list_processes(self.rolled_back_peers.keys().copied());
@@ -119,8 +137,9 @@ impl Inquiry {
         // A rollback that gets its name only at a second start also has earlier losses, but on at least half of the processes.
         let has_new_history =
             named_peers.clone().any(|(_, peer)| !peer.is_lost_before_history || 2 * rolled_back_count >= process_count);
-        if has_new_history || groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
-            return if 2 * rolled_back_count > process_count {
+        let revived_count = self.list_revived_processes(context, is_rolled_back).len();
+        if has_new_history || revived_count > 0 || groups.clone().any(|voters| voters.iter().all(is_rolled_back)) {
+            return if 2 * (rolled_back_count + revived_count) > process_count + revived_count {
                 InquiryVerdict::ClusterRolledBack
             } else {
                 InquiryVerdict::GroupRolledBack

@@ -51,10 +51,12 @@ pub(crate) enum LineageMessage {
     Query(DiskStamp),
     /// The sender's directory has had the queried stamp. Its latest one follows, unless it cannot store one.
     Current(Option<DiskStamp>),
-    /// It has not. `groups` has the voters of each group of the sender's process.
+    /// It has not. `groups` has the voters of each group of the sender's process, and `led_groups` those of each replica
+    /// of the sender that has a leader.
     RolledBack {
         lost_stamp: DiskStamp,
         groups: Vec<Vec<NodeId>>,
+        led_groups: Vec<Vec<NodeId>>,
         removed_ids: Vec<NodeId>,
         history_ids: Vec<u64>,
         is_lost_before_history: bool,
@@ -323,16 +325,34 @@ impl Node {
                     self.host.rejoin_with_outdated_disk();
                 }
                 let groups = self.list_voters_of_process();
+                let statuses = self.host.list_groups().into_iter().filter_map(|id| self.host.get_status(id));
+                let led_groups = statuses
+                    .filter(|status| status.leader.is_some_and(|id| status.voters.contains(&id)))
+                    .map(|status| status.voters)
+                    .collect();
                 let removed_ids = self.agent.iterate_removed_nodes().collect();
-                let answer =
-                    LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids, is_lost_before_history };
+                let answer = LineageMessage::RolledBack {
+                    lost_stamp,
+                    groups,
+                    led_groups,
+                    removed_ids,
+                    history_ids,
+                    is_lost_before_history,
+                };
                 self.send_lineage_message(node_id, answer);
             }
             LineageMessage::Current(stamp) => {
                 stamp.into_iter().for_each(|stamp| self.store_stamp_of_new_run(node_id, stamp));
                 self.handle_current_peer(node_id, incarnation);
             }
-            LineageMessage::RolledBack { lost_stamp, groups, removed_ids, history_ids, is_lost_before_history } => {
+            LineageMessage::RolledBack {
+                lost_stamp,
+                groups,
+                led_groups,
+                removed_ids,
+                history_ids,
+                is_lost_before_history,
+            } => {
                 let own_id = detector.lineage.history_ids.last().copied();
                 let has_new_history = history_ids.last().is_some_and(|id| {
                     !lost_stamp.history_ids.contains(id) && !self.create_inquiry_context().is_history_established(*id)
@@ -348,6 +368,7 @@ impl Node {
                     has_new_history,
                     is_lost_before_history,
                     groups,
+                    led_groups,
                     removed_ids,
                     answered_at: self.now,
                 };

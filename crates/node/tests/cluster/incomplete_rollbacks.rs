@@ -352,6 +352,34 @@ fn test_unnamed_history_stops_later_nodes_that_have_replaced_the_restored_ones()
     assert_eq!(count_abandoned_values_after_replacement(None), 0, "stated limit 293");
 }
 
+/// Its first five seconds are those of the unnamed rollback above, so the later nodes cannot refuse only that one.
+#[test]
+fn test_old_disk_whose_other_voters_are_removed_is_repaired() {
+    let (mut cluster, tables, images) = create_grown_cluster();
+    remove_drained_nodes(&mut cluster);
+    restore_nodes(&mut cluster, &images, &[0], 20 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 1);
+}
+
+#[test]
+fn test_later_nodes_refuse_clients_once_the_nodes_that_they_have_replaced_serve_again() {
+    let (mut cluster, tables, images) = create_grown_cluster();
+    remove_drained_nodes(&mut cluster);
+    (3..5).for_each(|index| cluster.crash_node(index));
+    restore_nodes(&mut cluster, &images, &[0, 1, 2], SECOND);
+    write_value(&mut cluster, &tables, 0, 2);
+    (3..5).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(20 * SECOND);
+    for index in 0..3 {
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 2), tables.len(), "index={index}");
+    }
+    (3..5).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0));
+    assert_eq!(
+        list_conflicts(&mut cluster, 0),
+        ["3", "4"].map(|address| (address.into(), HistoryConflictKind::Refused))
+    );
+}
+
 fn set_history(cluster: &mut Cluster, id: u64) {
     cluster.configs.iter_mut().for_each(|config| config.history = Some(DeclaredHistory { id, ..HISTORY }));
 }
