@@ -11,7 +11,7 @@ A second on which no two machines agree is archived with the other clock's time.
 **A limit.** The only machine's wall clock can stay wrong. A virtual machine that is frozen for 6 s with all its clocks, and one that runs on while its clients wait 6 s less, execute the same instructions. A gain of the hybrid clock is no evidence either: each election adds up to 1 s.
 
 No outside clock gives the right second either. A directory on that machine has the same clock, and a request's date is whatever its client chose. A bucket's server has a second clock, but a machine that is 6 s behind it and a server that is 6 s ahead send the same messages, so following either is wrong in one case.
-That disagreement could be reported, as between two machines. Such a report would correct no second, and is not built.
+That disagreement can still be refused, as between two machines; see the end.
 
 **Later.** Since [720](../decisions/720-proven-bounds-for-restore-points.md), a second on which no two machines agreed is refused. On one machine, each point records whether the kernel showed its clock as synchronized, and a restore warns if it did not.
 The limit that remains is a wrong clock that is shown as synchronized or is trusted, as until the time service notices a freeze. The remedy is a second machine, or several time sources.
@@ -21,3 +21,19 @@ The limit that remains is a wrong clock that is shown as synchronized or is trus
 **Test.** `clocks.rs` in `crates/sim/src/backup/tests/`. `test_restore_reports_a_time_that_only_an_unsynchronized_clock_named` checks the warning, and `test_restore_refuses_a_second_on_which_two_machines_disagreed` the remedy.
 
 `test_second_after_a_suspension_has_no_later_write_without_other_clocks` is expected to fail. A node could refuse that restore only by refusing every `--time` of a cluster with one machine, since the frozen and the running machine execute the same instructions.
+
+## Clocks that are all ahead
+
+A bucket's server is an outside clock. With all clocks 30 s ahead, a restore of a chosen time was accepted and lacked a write that preceded that time by 20 s.
+
+**Fix.** A manifest is uploaded after its last second. A restore now reads its `Last-Modified`, and refuses a `--time` if that is over 10 s earlier. The error names the lead. Without `--time`, or with `--allow-uncertain`, it is a warning.
+This needs no new format, and covers the archives of 0.2.0. It costs one HEAD request for each restore or export, and nothing while a backup runs. A server whose own clock is over 10 s behind makes a right restore need `--allow-uncertain`.
+
+**What it cannot refuse.**
+
+- Clocks that are all behind give a late `Last-Modified`. So does an outage of the destination, and every copy of an archive to another bucket. To see those, the coordinator would have to compare the `Date` of its responses, and store the result with each point. That is possible, and not built.
+- A directory has no clock of its own. There, a cluster whose clocks are all 30 s ahead executes the same instructions as one that runs 30 s later, so only a refusal of every `--time` would cover it.
+
+**Tests.** `test_restore_refuses_a_second_that_all_clocks_showed_before_the_object_store` failed without the check. `test_restore_accepts_an_object_store_whose_clock_is_ahead_or_slightly_behind` covers the ordinary cases.
+Against SeaweedFS, a node whose clock was 60 s ahead was refused with a lead of 59 s, and one with the right clock was not.
+The finders' S3 mocks answer with one fixed `Last-Modified`, which no server does, so their restores of a chosen time are now refused.

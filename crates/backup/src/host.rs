@@ -103,6 +103,9 @@ pub trait Archive {
     /// Returns the state of the object `name`, without a listing.
     fn describe_object(&self, name: &str) -> impl Future<Output = Result<ObjectVersion>>;
 
+    /// Returns the Unix second at which `name` was stored, by the clock of the store's server, or `None` without one.
+    fn fetch_upload_time(&self, name: &str) -> impl Future<Output = Result<Option<u64>>>;
+
     /// Deletes an object if it exists.
     fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;
 }

@@ -238,6 +238,17 @@ impl Archive for ObjectArchive {
         Ok(ObjectVersion { size_bytes: metadata.size, revision })
     }
 
+    async fn fetch_upload_time(&self, name: &str) -> Result<Option<u64>> {
+        // A file's time is that of a node, or whatever a copy has given it.
+        if let ListingRoot::Directory(_) = self.listing_root {
+            return Ok(None);
+        }
+        let metadata =
+            self.run_request(name, self.request_timeout, async |store, path| store.head(&path).await).await?;
+        // The library gives the epoch for a response without `Last-Modified`.
+        Ok(u64::try_from(metadata.last_modified.timestamp()).ok().filter(|&unix_seconds| unix_seconds > 0))
+    }
+
     async fn delete_object(&self, name: &str) -> Result<()> {
         // The library refuses the names of the files that its interrupted uploads leave.
         if let ListingRoot::Directory(root_path) = &self.listing_root {

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const AMBIGUITY_MESSAGE: &str = "the backup has that second twice, because a clock was set back or a copy of the \
                                  cluster wrote to it; the state that was archived last applies";
+/// A manifest may have a second that is this much later than its upload.
+const MAX_CLOCK_LEAD_SECONDS: u64 = 10;
 
 /// The operator's choice of a point.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -101,6 +103,18 @@ fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepte
     ))
 }
 
+/// Returns a description of the lead if the manifest `name` was stored well before its `last_seconds`. A lag proves
+/// nothing, since an upload can be late, and a copy of the archive has later times.
+async fn find_clock_lead(archive: &impl Archive, name: &str, last_seconds: u64) -> Result<Option<String>> {
+    let lead_seconds = archive.fetch_upload_time(name).await?.map(|time| last_seconds.saturating_sub(time));
+    Ok(lead_seconds.filter(|&seconds| seconds > MAX_CLOCK_LEAD_SECONDS).map(|seconds| {
+        format!(
+            "the clocks disagreed: those of the cluster were about {seconds} s ahead of the object store's, so if that one \
+             was right, add {seconds} s to --time"
+        )
+    }))
+}
+
 impl Selection {
     /// Selects the point of `time`, or else the latest of all. Manifests are ordered by their names, because a wall
     /// clock that was ahead has left points with future times. A confirmed history precedes an unconfirmed one.
@@ -141,6 +155,14 @@ impl Selection {
                 let accepted_times =
                     find_nearest_times(archive, manifests, unix_seconds, Requirement::from_choice(choice)).await;
                 return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
+            }
+            let name = &selection.manifest_name;
+            if let Some(lead) = find_clock_lead(archive, name, manifests[name].1).await? {
+                // The nearest times would have the same lead.
+                if time.is_some() && !allow_uncertain {
+                    return Err(create_uncertainty_error(unix_seconds, &[lead], Vec::new()));
+                }
+                uncertainties.push(lead);
             }
             selection.diagnostics.warnings = uncertainties;
             if evidence.clock_status == ClockStatus::Unsynchronized {

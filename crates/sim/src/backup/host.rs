@@ -35,6 +35,10 @@ pub(super) struct MemoryArchive {
     pub interceptor: Rc<RefCell<Option<Interceptor>>>,
     /// The largest range that one request has read of a sorted run.
     pub max_run_read_bytes: Rc<Cell<u64>>,
+    /// The error of the store's clock. Without one, it is like a directory.
+    pub clock_error_seconds: Rc<Cell<Option<i64>>>,
+    /// The time of each upload, by that clock.
+    upload_times: Rc<RefCell<BTreeMap<String, u64>>>,
 }
 
 impl MemoryArchive {
@@ -57,6 +61,10 @@ impl Archive for MemoryArchive {
     async fn put_object(&self, name: &str, content: Bytes) -> Result<()> {
         self.send_request("PUT", name).await?;
         let previous = self.objects.borrow_mut().insert(name.into(), content.clone());
+        if let Some(error_seconds) = self.clock_error_seconds.get() {
+            let unix_seconds = START_UNIX_SECONDS + self.simulation.get_time().as_secs();
+            self.upload_times.borrow_mut().insert(name.into(), unix_seconds.saturating_add_signed(error_seconds));
+        }
         // The data files of an export are named by their content, and a marker is renewed.
         let can_repeat = name.ends_with(".json.gz") || name.starts_with("backups/");
         assert!(previous.is_none_or(|previous| can_repeat && previous == content), "name={name} is used twice");
@@ -97,6 +105,10 @@ impl Archive for MemoryArchive {
         let content = self.objects.borrow().get(name).cloned();
         let content = content.ok_or_else(|| BackupError::Permanent(format!("the object {name} is missing")))?;
         Ok(ObjectVersion { size_bytes: content.len() as u64, revision: format!("{content:?}") })
+    }
+
+    async fn fetch_upload_time(&self, name: &str) -> Result<Option<u64>> {
+        Ok(self.upload_times.borrow().get(name).copied())
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {
@@ -158,6 +170,8 @@ impl SimulatedHost {
             objects: Rc::default(),
             interceptor: Rc::default(),
             max_run_read_bytes: Rc::default(),
+            clock_error_seconds: Rc::default(),
+            upload_times: Rc::default(),
         };
         Self {
             archive,

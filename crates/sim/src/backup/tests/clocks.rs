@@ -60,6 +60,40 @@ fn test_second_after_a_suspension_has_no_later_write_without_other_clocks() {
 }
 
 #[test]
+fn test_restore_refuses_a_second_that_all_clocks_showed_before_the_object_store() {
+    run_test(async |check| {
+        check.host.archive.clock_error_seconds.set(Some(0));
+        check.host.set_clock_errors(30, 30);
+        check.sleep_seconds(5).await;
+        check.put_item(1).await?;
+        check.sleep_seconds(10).await;
+        check.put_item(2).await?;
+        // The clocks showed this second between the two writes.
+        let time = check.host.get_true_unix_seconds() + 25;
+        check.sleep_seconds(40).await;
+        check.check_refusal(time, "ahead of the object store's").await?;
+        let job = check.restore_tables(Some(time), "-copy").await?.context("the time is in a gap")?;
+        let warnings = job.diagnostics.warnings;
+        ensure!(warnings.iter().any(|text| text.contains("ahead of the object store's")), "warnings={warnings:?}");
+        check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await
+    });
+}
+
+#[test]
+fn test_restore_accepts_an_object_store_whose_clock_is_ahead_or_slightly_behind() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        for error_seconds in [3_600, 0, -10] {
+            check.host.archive.clock_error_seconds.set(Some(error_seconds));
+            let time = check.pass_second().await;
+            check.wait_until_archived().await?;
+            check.check_restored_items(Some(time), &[1]).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn test_restore_reports_a_time_that_only_an_unsynchronized_clock_named() {
     run_test(async |check| {
         for (other_clock_count, is_unsynchronized, expected_count) in [(0, false, 0), (2, true, 0), (0, true, 1)] {
