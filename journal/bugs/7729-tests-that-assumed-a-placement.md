@@ -10,5 +10,17 @@
 
 The last check is stricter about which nodes are degraded, since the old one only counted them. It is weaker for a node at the limit, which does take leaderships back while it is still slow.
 
-**Remaining.** The two repair tests still depend on their seed. Among the seeds 0 to 23, the first fails in 11, at its bounds on the replicas that fit, and those were not traced.
-In seed 4 of an earlier version of the second, the planner saw no full disk, for a reason that was not traced either.
+## A review found the replacements too weak
+
+The first test also failed in 11 of the seeds 0 to 23. Those were traced, and the product was right in each.
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| The zone | Two fixed bounds assumed files of about 1.4 times the items: at least three new replicas, and at most 85% of the disk over 1.5. The seeds' random store settings give 0.93 to 1.41. No disk fell below 15% free. | Only the bounds from the measured amplification remain, which admit the same one number of replicas in seed 0. The machine must keep its groups and gain one. It runs four seeds, and passed 24. |
+| The second impaired member | The disk was often not full: an idle node frees its log, and in 10 of 23 seeds no sample showed it as full. The exception for the limit on copies covered any group. | The disk is kept full for the 5 s. Each shared data group must replace the stopped node, unless its leader is sending three copies or its full member is already gone. It runs four seeds, and passed 24. |
+| The distant nodes | A node could lead if the map merely allowed its displacement. | A third of its peers must be degraded at that moment. |
+
+The review named two further checks.
+
+- The seeds with feeds tried once to finalize the format, and skipped the order of hash keys if that failed. They now repeat it, and fail if it never succeeds. The seeds of an incomplete rollback had finalized without noting it, and always skipped that check.
+- `tests/promises/faults.py` accepted any refusal of a time as not ordered. The error must now name an accepted time within 20 s, not counting the injected outages.

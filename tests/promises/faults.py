@@ -25,7 +25,7 @@ from node_process import wait_until
 from nodes import Cluster, FaultTestError, Node
 from record import Call, Json, load_calls
 from recreation import check_recreation
-from restores import is_refusal_justified
+from restores import is_refusal_justified, is_unordered_refusal_justified
 from roles import ROLES, find_role_errors
 from wall_clock import WallClock
 from workload import encode_key
@@ -320,6 +320,8 @@ def read_restores(cluster: Cluster, client: list[str], faults: Faults) -> None:
         result = cluster.run_command("restore", *flags, "--json")
         if result.returncode and "is not ordered" in result.stderr:
             # A fault or a slow leader has prevented the pause. Such a time must pass the same checks.
+            if not is_unordered_refusal_justified(restore_time, result.stderr, faults.outages):
+                raise FaultTestError(f"no ordered time is near, with outages={faults.outages}: {result.stderr}")
             result = cluster.run_command("restore", *flags, "--json", "--allow-unordered")
         refusal = result.stderr if result.returncode and "a group did not answer" in result.stderr else ""
         if refusal and restore_time != end_time and "clocks disagreed" not in refusal:

@@ -1,6 +1,8 @@
 """Orders the Scan of a restored table among the clients' calls, by their wall clocks."""
 
 import math
+import re
+from datetime import datetime
 
 from record import Call
 
@@ -12,6 +14,8 @@ BOUND_MARGIN_SECONDS = 0.5
 MAX_BOUND_DISTANCE_SECONDS = 10
 # The rest of that distance can be the intervals between restore points, and a part of a neighboring fault.
 MIN_OUTAGE_SECONDS = 5
+# Without a fault, a slow leader or the budget of the pause leaves no second further than this from an ordered one.
+MAX_ORDERED_DISTANCE_SECONDS = 20
 
 
 def is_refusal_justified(restore_time: int, bounds: list[float], outages: list[tuple[float, float]]) -> bool:
@@ -21,6 +25,16 @@ def is_refusal_justified(restore_time: int, bounds: list[float], outages: list[t
         any(min(end, gap_end) - max(start, gap_start) >= MIN_OUTAGE_SECONDS for start, end in outages)
         for gap_start, gap_end in gaps
     )
+
+
+def is_unordered_refusal_justified(restore_time: int, refusal: str, outages: list[tuple[float, float]]) -> bool:
+    """Returns whether `refusal` names an accepted time that is near `restore_time`, not counting the `outages`."""
+    for text in re.findall(r"\d{4}-[\d-]+T[\d:]+Z", refusal.partition("the nearest accepted time")[2]):
+        gap_start, gap_end = sorted((restore_time, datetime.fromisoformat(text).timestamp()))
+        outage_seconds = sum(max(0, min(end, gap_end) - max(start, gap_start)) for start, end in outages)
+        if gap_end - gap_start - outage_seconds <= MAX_ORDERED_DISTANCE_SECONDS:
+            return True
+    return False
 
 
 def get_restore_interval(scan: Call) -> tuple[float, float]:

@@ -2,7 +2,7 @@
 
 import unittest
 
-from restores import is_refusal_justified
+from restores import is_refusal_justified, is_unordered_refusal_justified
 
 
 class RefusalTest(unittest.TestCase):
@@ -14,3 +14,11 @@ class RefusalTest(unittest.TestCase):
         self.assertTrue(is_refusal_justified(100, [88, 112], [(89, 110)]))
         self.assertFalse(is_refusal_justified(100, [88, 112], [(101, 110)]))
         self.assertFalse(is_refusal_justified(100, [99, 112], [(80, 101), (102, 105), (106, 109)]))
+
+    def test_unordered_time_needs_an_accepted_one_nearby_or_an_outage_between_them(self) -> None:
+        prefix = "time=1970-01-01T00:01:40Z is not ordered: of two unrelated writes between 1970-01-01T00:01:39Z and"
+        refusal = f"{prefix}; the nearest accepted times are 1970-01-01T00:01:00Z and 1970-01-01T00:02:30Z; choose"
+        self.assertTrue(is_unordered_refusal_justified(70, refusal, []))
+        self.assertTrue(is_unordered_refusal_justified(100, refusal, [(70, 95)]))
+        self.assertFalse(is_unordered_refusal_justified(100, refusal, [(0, 60), (95, 105)]))
+        self.assertFalse(is_unordered_refusal_justified(100, f"{prefix}; no nearby time is accepted", [(0, 200)]))

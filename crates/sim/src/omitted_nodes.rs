@@ -19,6 +19,7 @@ use crate::operator::POLL_INTERVAL;
 use crate::profile::{Profile, choose_duration};
 use crate::scenario::PHASE_TIMEOUT;
 use crate::simulation::{SeedReport, Simulation, run_simulation};
+use crate::upgrades::activate_latest_format;
 use crate::workloads::ItemAddress;
 use crate::world::{MachineIndex, Termination};
 
@@ -45,9 +46,7 @@ impl Simulation {
         let machines = self.get_world().list_data_machines();
         let abandoned_history = async {
             // An `init` that a fault has interrupted leaves the cluster at the previous format version.
-            while self.send_admin_request(AdminRequest::FinalizeUpgrade).await.is_none() {
-                self.sleep_for(POLL_INTERVAL).await;
-            }
+            activate_latest_format(self).await?;
             let mut table_ids = Vec::new();
             for index in 0..TABLE_COUNT {
                 table_ids.push(self.create_table(&format!("later{index}")).await?);

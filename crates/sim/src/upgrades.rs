@@ -134,10 +134,10 @@ async fn run_upgrade(simulation: &Simulation) -> Result<()> {
     simulation.run_phase("upgrade", 2 * PHASE_TIMEOUT, complete_upgrade(simulation)).await
 }
 
-/// Tries to activate the latest format version, as `coppice init` does, unless the run upgrades.
+/// Activates the latest format version, as `coppice init` does, unless the run upgrades.
 pub(crate) async fn activate_latest_format(simulation: &Simulation) -> Result<()> {
     if simulation.profile.storage.latest_format_version == NEW_VERSION {
-        finalize_upgrade(simulation).await;
+        repeat_finalization(simulation).await;
     }
     Ok(())
 }
@@ -150,14 +150,7 @@ async fn finalize_upgrade(simulation: &Simulation) -> bool {
     is_finalized
 }
 
-async fn complete_upgrade(simulation: &Simulation) -> Result<()> {
-    let old_machines = {
-        let mut world = simulation.get_world();
-        world.upgrade.is_installed.clear();
-        world.upgrade.is_installed_by_default = true;
-        world.observe_versions().0
-    };
-    old_machines.into_iter().for_each(|machine| simulation.get_world().install_release(machine, true));
+async fn repeat_finalization(simulation: &Simulation) {
     while !finalize_upgrade(simulation).await {
         // Like an operator, it removes the nodes that have been repaired and will never return.
         let nodes = simulation.get_status().await.into_iter().flat_map(|status| status.nodes);
@@ -168,5 +161,16 @@ async fn complete_upgrade(simulation: &Simulation) -> Result<()> {
         }
         simulation.sleep_for(Duration::from_secs(1)).await;
     }
+}
+
+async fn complete_upgrade(simulation: &Simulation) -> Result<()> {
+    let old_machines = {
+        let mut world = simulation.get_world();
+        world.upgrade.is_installed.clear();
+        world.upgrade.is_installed_by_default = true;
+        world.observe_versions().0
+    };
+    old_machines.into_iter().for_each(|machine| simulation.get_world().install_release(machine, true));
+    repeat_finalization(simulation).await;
     Ok(())
 }

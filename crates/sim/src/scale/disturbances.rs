@@ -52,19 +52,18 @@ fn count_transfers(world: &World) -> u64 {
 }
 
 /// Counts the groups that `machines` lead although another machine has a voter, and the transfers since a time at which
-/// their number was `earlier_transfer_count`. One of `machines_at_limit` may lead while it is displaced.
-fn record_leaderships(
-    world: &mut World,
-    machines: &[MachineIndex],
-    machines_at_limit: &[MachineIndex],
-    earlier_transfer_count: u64,
-) {
+/// their number was `earlier_transfer_count`. A machine may lead while degraded peers have displaced it.
+fn record_leaderships(world: &mut World, map: &ClusterMap, machines: &[MachineIndex], earlier_transfer_count: u64) {
     let is_affected = |&node_id: &NodeId| world.find_machine(node_id).is_some_and(|index| machines.contains(&index));
     let mut kept_count = 0;
     let is_displaced = |node: &Node| {
         let metrics = node.get_metrics();
-        let is_at_limit =
-            world.find_machine(node.get_node_id()).is_some_and(|index| machines_at_limit.contains(&index));
+        let degraded_nodes = iterate_nodes(world).filter(|other| other.get_metrics().degradation.is_some());
+        let candidates =
+            Vec::from_iter(degraded_nodes.chain([node]).filter_map(|node| world.find_machine(node.get_node_id())));
+        let is_at_limit = world
+            .find_machine(node.get_node_id())
+            .is_some_and(|index| list_machines_at_limit(world, map, &candidates).contains(&index));
         is_at_limit && metrics.degradation_count > 0 && metrics.degradation.is_none()
     };
     for node in iterate_nodes(world).filter(|node| is_affected(&node.get_node_id()) && !is_displaced(node)) {
@@ -117,7 +116,7 @@ impl Scenario {
         let served_count = traffic.get_served_count();
         let transfer_count = count_transfers(&self.simulation.get_world());
         self.observe_cluster(&format!("{disturbance:?}"), self.get_disturbance_duration()).await;
-        record_leaderships(&mut self.simulation.get_world(), &machines, &machines_at_limit, transfer_count);
+        record_leaderships(&mut self.simulation.get_world(), &map, &machines, transfer_count);
         self.simulation.get_world().add_count("served in disturbances", traffic.get_served_count() - served_count);
         self.toggle_disturbance(disturbance, &machines, traffic, false);
         self.observe_cluster(&format!("recovery from {disturbance:?}"), RECOVERY_DURATION).await;
