@@ -73,6 +73,11 @@ impl NodeSlot {
         self.peers.len()
     }
 
+    /// Returns an index that the shards of its process share.
+    pub fn get_process(&self) -> usize {
+        self.domains[DomainLevel::Process as usize]
+    }
+
     fn get_zone(&self) -> usize {
         self.domains[DomainLevel::Zone as usize]
     }

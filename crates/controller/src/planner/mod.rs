@@ -11,6 +11,7 @@ mod load;
 mod noise;
 mod placement;
 mod shards;
+mod substitutes;
 mod successors;
 mod volumes;
 

@@ -9,6 +9,7 @@
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex, REPLICA_FILL};
 use super::leaders::{LeaderCandidates, Leaderships, balance_leaders};
 use super::shards::assign_shard_indexes;
+use super::substitutes::{Substitution, balance_substitutes};
 use super::successors::{Succession, spread_successors};
 use super::{Absences, Observations};
 use crate::failure_domains::{DomainLevel, REPLICA_COUNT, get_controller_replica_count, get_planned_replica_count};
@@ -250,6 +251,14 @@ impl GroupPlan<'_> {
             .then(|| LeaderCandidates { members: &mut self.target[..count], load: self.load })
     }
 
+    /// A degraded member often lags, so the group need not be settled.
+    fn get_substitution(&mut self, layout: &Layout<'_>) -> Substitution<'_> {
+        let is_moving = !has_same_nodes(&self.record.members, &layout.get_ids(&self.target));
+        let is_ready = |&node: &NodeIndex| !is_moving && self.is_healthy_voter(layout.nodes[node].id);
+        let ready_members = self.target.iter().copied().filter(is_ready).collect();
+        Substitution { target: &mut self.target, load: self.load, ready_members }
+    }
+
     /// Evens out replica counts and peers too if `min_replica_fill` is given.
     fn improve_members(
         &mut self,
@@ -372,11 +381,16 @@ pub fn plan_placement(map: &ClusterMap, observations: &Observations) -> Vec<Plac
         balance_leaders(&mut candidates, &mut leaderships);
         let data_plans = plans.iter_mut().filter(|plan| plan.record.id != GroupId::CONTROLLER);
         let successions = data_plans.map(|plan| Succession {
+            is_settled: plan.is_settled && !layout.nodes[plan.target[0]].is_degraded,
             target: &mut plan.target,
             load: plan.load,
-            is_settled: plan.is_settled,
         });
         spread_successors(successions.collect(), layout.nodes.len(), write_limit);
+        if layout.nodes.iter().any(|node| node.is_degraded) {
+            let data_plans = plans.iter_mut().filter(|plan| plan.record.id != GroupId::CONTROLLER);
+            let mut substitutions: Vec<_> = data_plans.map(|plan| plan.get_substitution(&layout)).collect();
+            balance_substitutes(&mut substitutions, &layout.nodes, write_limit);
+        }
     }
 
     for plan in plans {

@@ -124,6 +124,38 @@ fn test_group_of_degraded_nodes_gets_a_healthy_quorum_at_once() {
     });
 }
 
+/// Returns the number of groups of each node that leads any while the degraded nodes do not.
+fn count_substituted_groups(model: &Model) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    for group in model.list_data_groups() {
+        let leader = group.target_members.iter().find(|id| model.map.nodes[id].is_fit_to_lead());
+        leader.into_iter().for_each(|&node_id| *counts.entry(node_id).or_default() += 1);
+    }
+    counts
+}
+
+#[test]
+fn test_groups_of_several_degraded_nodes_go_to_the_followers_that_lead_least() {
+    check_models(&[96], 1, |model, case| {
+        fill_groups(model, Leaf::new(100.0, 1 << 20), 20);
+        model.run_for(Duration::from_secs(2));
+        model.converge_placement();
+        let list_preferred_leaders =
+            |model: &Model| Vec::from_iter(model.list_data_groups().map(|group| group.target_members[0]));
+        let expected_leaders = list_preferred_leaders(model);
+        let node_ids = model.rng.choose_multiple(model.map.nodes.keys().copied(), 24);
+        node_ids.iter().for_each(|node_id| degrade_node(model, node_id));
+        model.converge_placement();
+        assert_eq!(list_preferred_leaders(model), expected_leaders, "{case}");
+        let counts = count_substituted_groups(model);
+        for group in model.list_data_groups().filter(|group| !counts.contains_key(&group.target_members[0])) {
+            let follower_counts: Vec<_> = group.target_members.iter().filter_map(|id| counts.get(id)).collect();
+            let is_even = follower_counts.iter().all(|&&count| *follower_counts[0] <= count + 1);
+            assert!(is_even, "{case}: follower_counts={follower_counts:?}");
+        }
+    });
+}
+
 #[test]
 fn test_large_replicas_move_only_after_a_long_degradation() {
     check_models(&[20], 1, |model, case| {
