@@ -51,6 +51,11 @@ pub trait Backend: 'static {
     /// Returns whether requests wait for this node.
     fn is_overloaded(&self) -> bool;
 
+    /// Returns whether clients that have other endpoints should leave this node. Called for every request.
+    fn is_saturated(&self) -> bool {
+        false
+    }
+
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
     fn should_release_connection(&self) -> bool {
         false

@@ -21,6 +21,7 @@ pub struct MemoryBackend {
     pub completions: RefCell<Vec<(Operation, Option<&'static str>)>>,
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
+    pub is_saturated: Cell<bool>,
     /// A transaction with a committed token is answered even if it names a deleted table.
     pub checks_token_first: Cell<bool>,
     pub latency: Cell<Duration>,
@@ -236,6 +237,10 @@ impl Backend for MemoryBackend {
             }
             ClientRequest::Catalog(request) => ClientResponse::Catalog(self.execute_catalog_request(request)),
         })
+    }
+
+    fn is_saturated(&self) -> bool {
+        self.is_saturated.get()
     }
 
     fn is_overloaded(&self) -> bool {

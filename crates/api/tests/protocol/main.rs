@@ -16,5 +16,6 @@ mod memory;
 mod pages;
 mod refusals;
 mod replaced_tables;
+mod shedding;
 mod tables;
 mod transactions;

@@ -140,6 +140,10 @@ impl Backend for NodeBackend {
         self.get_shard().is_overloaded()
     }
 
+    fn is_saturated(&self) -> bool {
+        (0..self.shared.get_active_shard_count()).any(|index| self.shared.get_shard(index).is_saturated())
+    }
+
     fn should_release_connection(&self) -> bool {
         let count = &self.get_thread_state().release_count;
         count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()

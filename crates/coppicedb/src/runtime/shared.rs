@@ -86,6 +86,7 @@ pub struct ShardState {
     inputs: Box<Mailbox<CoreInput>>,
     api_threads: Vec<ApiThreadState>,
     is_overloaded: AtomicBool,
+    is_saturated: AtomicBool,
     is_load_light: AtomicBool,
     map: Mutex<Arc<ClusterMap>>,
     /// The node's map at the last [`Self::publish_map`].
@@ -111,6 +112,11 @@ impl ShardState {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Ordering::Relaxed)
+    }
+
+    /// See [`Node::is_saturated`].
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated.load(Ordering::Relaxed)
     }
 
     /// Returns whether one CPU suffices for the shard. Its connections and its log thread then share that CPU.
@@ -153,6 +159,9 @@ impl ShardState {
             self.format_version.store(node.get_active_format_version(), Ordering::Relaxed);
         }
         self.publish_map(node.get_map());
+        if node.is_saturated() != self.is_saturated() {
+            self.is_saturated.store(node.is_saturated(), Ordering::Relaxed);
+        }
         if node.is_overloaded() != self.is_overloaded() {
             self.is_overloaded.store(node.is_overloaded(), Ordering::Relaxed);
         }

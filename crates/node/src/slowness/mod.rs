@@ -44,6 +44,7 @@ const DISPLACEMENT_WINDOWS: u32 = 3;
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
 /// A whole process gives up its groups or its clients only if at most one node in this many is then degraded.
+/// The only degraded process can always give up its clients.
 const NODES_PER_RELIEVED_NODE: usize = 4;
 /// A degraded node is saturated once all its round trips have queued for this long, in this many windows in a row. Its
 /// groups have left by then, so its clients cause that queue.
@@ -105,6 +106,8 @@ pub(crate) struct SlownessMonitor {
     verdict_reader: VerdictReader,
     /// Whether the other processes can take over the work of this one, as of the latest map.
     has_spare_nodes: bool,
+    /// No other process has a degraded node.
+    is_sole_outlier: bool,
     /// The consecutive windows that count towards `SATURATION_WINDOW_COUNT`.
     queued_window_count: u32,
     is_saturated: bool,
@@ -128,6 +131,7 @@ impl SlownessMonitor {
             deposition_count: 0,
             verdict_reader: VerdictReader::new(shared_verdicts),
             has_spare_nodes: false,
+            is_sole_outlier: false,
             queued_window_count: 0,
             is_saturated: false,
         }
@@ -152,6 +156,7 @@ impl SlownessMonitor {
     pub fn apply_map(&mut self, map: &ClusterMap, process_id: NodeId) {
         let nodes = map.nodes.values().filter(|node| node.can_receive_replicas());
         let relieved_nodes = nodes.clone().filter(|node| node.degradation.is_some() || node.process_id == process_id);
+        self.is_sole_outlier = relieved_nodes.clone().all(|node| node.process_id == process_id);
         self.has_spare_nodes = relieved_nodes.count() * NODES_PER_RELIEVED_NODE <= nodes.count();
     }
 
@@ -257,7 +262,10 @@ impl SlownessMonitor {
             Some(_) => self.queued_window_count = self.queued_window_count.saturating_add(1),
             None => {}
         }
-        if self.queued_window_count >= SATURATION_WINDOW_COUNT && self.has_spare_nodes && !self.is_saturated {
+        if self.queued_window_count >= SATURATION_WINDOW_COUNT
+            && (self.has_spare_nodes || self.is_sole_outlier)
+            && !self.is_saturated
+        {
             self.is_saturated = true;
             tracing::warn!(
                 "this node is saturated without its leaderships, and sheds clients that have other endpoints"
