@@ -42,3 +42,9 @@ Merges write 2.3 times as much as checkpoints here. The real tables and policy r
 | 12; 40; 40 | 2.11 | 1.51 | 10.8 |
 
 Even 24 checkpoint tables and 14 deltas save only a fifth of the merges, or about 1% of the CPU, and every scan would pay for 65% more tables.
+
+## Later changes
+
+- **A merge read the first 256 KiB of all its inputs at once,** which queued 3 to 6 MB before the log, about nine times a second. It now keeps one step queued. In one run of 40 s that switched every 2 s,
+  the p99 of the log's batches was 1.32 ms in place of 1.49. The gaps stayed at 2.0 a second, and the share of the time in batches of over 5 ms was higher, 1.1% against 0.3%, from about five stalls.
+- **Spares may hold eight write buffers.** With `--memory 4GB`, each node discarded over 500 MB after a merge of checkpoint tables, and its next checkpoints allocated as much again. The gain was not measured.

@@ -122,7 +122,8 @@ pub struct ScanStep {
 /// The size of an [`Engine::read_range`].
 #[derive(Clone, Copy, Debug)]
 pub struct ReadAhead {
-    /// About this many stored bytes are read, overwritten and deleted values included.
+    /// About this many stored bytes are read, overwritten and deleted values included. Without `may_pause`, it can be up
+    /// to twice as many.
     pub max_bytes: usize,
     /// Whether the first part of a larger range is read. Otherwise none of it is.
     pub may_pause: bool,

@@ -137,7 +137,8 @@ fn continue_conversion(
         return Ok(());
     }
     // No client uses the disk yet, so the conversion has a budget of its own.
-    let directory = open_table_directory(data_directory, 0, TableIo::Buffered, &Arc::default(), lock);
+    let storage_config = StorageConfig { reserved_disk_bytes: 0, ..StorageConfig::from_memory_budget(0) };
+    let directory = open_table_directory(data_directory, &storage_config, TableIo::Buffered, &Arc::default(), lock);
     let directory = Arc::new(directory.map_err(describe_error(data_directory))?);
     let mut conversion = Conversion::open(data_directory, directory, config.clone())?;
     let mut logged_at = Instant::now();

@@ -36,7 +36,7 @@ pub(crate) fn open_engine(
     let store_directory = data_directory.join(STORE_DIRECTORY_NAME);
     let path = store_directory.join(TABLES_DIRECTORY_NAME);
     let describe_error = |error| OpenError::Io(format!("cannot open tables_directory={}: {error}", path.display()));
-    let directory = open_table_directory(data_directory, config.reserved_disk_bytes, table_io, budget, lock);
+    let directory = open_table_directory(data_directory, config, table_io, budget, lock);
     let directory = Arc::new(directory.map_err(describe_error)?);
     let memory_limits = MemoryLimits {
         block_cache_bytes: compute_block_cache_bytes(config.write_buffer_bytes, table_io) as usize,
@@ -71,7 +71,7 @@ fn compute_block_cache_bytes(checkpoint_bytes: u64, table_io: TableIo) -> u64 {
 
 fn open_table_directory(
     data_directory: &Path,
-    reserved_disk_bytes: u64,
+    config: &StorageConfig,
     table_io: TableIo,
     budget: &Arc<DiskBudget>,
     lock: &Arc<DirectoryLock>,
@@ -84,7 +84,7 @@ fn open_table_directory(
     if !is_overlay(&store_directory) {
         coppicedb_converter::write_release_guard(&store_directory)?;
     }
-    let files = TableFiles::open(&path, reserved_disk_bytes, table_io, Arc::clone(budget))?;
+    let files = TableFiles::open(&path, config, table_io, Arc::clone(budget))?;
     TableDirectory::open(path, files, Arc::clone(lock))
 }
 

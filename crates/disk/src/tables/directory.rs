@@ -25,6 +25,8 @@ use crate::read_monitor::ReadMonitor;
 
 /// The new contents of a manifest file that has a second name.
 const REPLACEMENT_FILE_NAME: &str = "manifest.partial";
+/// A read occupies a disk for about as long as this many further bytes would.
+const READ_OVERHEAD_BYTES: usize = 24 << 10;
 
 /// Returns how the work of `purpose` is paced, unless its caller does that or waits for it.
 pub(crate) fn find_work_kind(purpose: IoPurpose) -> Option<WorkKind> {
@@ -35,6 +37,16 @@ pub(crate) fn find_work_kind(purpose: IoPurpose) -> Option<WorkKind> {
         IoPurpose::SliceMerge => Some(WorkKind::SliceMerge),
         IoPurpose::Reclaim => Some(WorkKind::Reclaim),
     }
+}
+
+/// Returns how many of the first reads fit in one step, and at least 1.
+fn count_step_requests(sizes_bytes: impl Iterator<Item = usize>) -> usize {
+    let mut total_bytes = 0;
+    let is_within_step = |size_bytes: &usize| {
+        total_bytes += size_bytes + READ_OVERHEAD_BYTES;
+        total_bytes <= STEP_BYTES
+    };
+    sizes_bytes.take_while(is_within_step).count().max(1)
 }
 
 fn has_second_name(path: &Path) -> bool {
@@ -157,6 +169,22 @@ impl TableDirectory {
         self.path.join(name.to_string())
     }
 
+    /// Keeps about one step queued on the disk. The first reads of all inputs of a merge would occupy it for milliseconds.
+    fn run_background_requests(&self, mut requests: &mut [ReadRequest<'_>], purpose: IoPurpose) {
+        while !requests.is_empty() {
+            let step;
+            let request_count = count_step_requests(requests.iter().map(|request| request.buffer.len()));
+            (step, requests) = requests.split_at_mut(request_count);
+            let started_at = Instant::now();
+            self.run_requests(step);
+            // A checkpoint reads only a few samples.
+            if let Some(kind) = find_work_kind(purpose).filter(|kind| *kind != WorkKind::Checkpoint) {
+                let size_bytes = step.iter().flat_map(|request| &request.result).sum::<usize>() as u64;
+                self.files.pacing.wait_after_read(kind, size_bytes, started_at);
+            }
+        }
+    }
+
     /// Returns the number of reads that are known to have waited for the disk.
     fn run_requests(&self, requests: &mut [ReadRequest<'_>]) -> usize {
         let is_direct = self.files.table_io == TableIo::Direct;
@@ -257,13 +285,7 @@ impl Directory for TableDirectory {
         } else if purpose == IoPurpose::Request {
             self.read_monitor.time_batch(requests.len(), || ((), self.run_requests(requests)));
         } else {
-            let started_at = Instant::now();
-            self.run_requests(requests);
-            // A checkpoint reads only a few samples.
-            if let Some(kind) = find_work_kind(purpose).filter(|kind| *kind != WorkKind::Checkpoint) {
-                let size_bytes = requests.iter().flat_map(|request| &request.result).sum::<usize>() as u64;
-                self.files.pacing.wait_after_read(kind, size_bytes, started_at);
-            }
+            self.run_background_requests(requests, purpose);
         }
         for request in requests.iter_mut().filter(|request| request.result.as_ref().is_err_and(is_unreadable)) {
             request.result = Err(io::ErrorKind::InvalidData.into());
@@ -277,5 +299,18 @@ impl Directory for TableDirectory {
 
     fn generate_nonce(&self) -> u64 {
         generate_nonce()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_step_has_one_large_read_or_a_few_small_ones() {
+        for (size_bytes, expected_count) in [(2 * STEP_BYTES, 1), (STEP_BYTES, 1), (100 << 10, 2), (8 << 10, 8)] {
+            let request_count = count_step_requests(std::iter::repeat_n(size_bytes, 24));
+            assert_eq!(request_count, expected_count, "size_bytes={size_bytes}");
+        }
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 pub use async_prefetcher::AsyncPrefetcher;
-use coppicedb_storage::DiskUsage;
+use coppicedb_storage::{DiskUsage, StorageConfig};
 pub(crate) use directory::{TableDirectory, find_work_kind};
 use pacing::Pacing;
 pub(crate) use reader::TableReader;
@@ -31,8 +31,9 @@ use crate::{DiskBudget, TableIo};
 const TRIM_INTERVAL: Duration = Duration::from_millis(100);
 /// Spare files hold at most the log's writes of this long, so an idle node has none.
 const SPARE_SECONDS: f64 = 120.0;
-/// They also hold at most this much: the inputs of two merges.
-const MAX_SPARE_BYTES: u64 = 512 << 20;
+/// They also hold at most the inputs of two merges of slices, or those of one merge of checkpoint tables if that is more.
+const SLICE_MERGE_SPARE_BYTES: u64 = 512 << 20;
+const SPARE_CHECKPOINT_COUNT: u64 = 8;
 /// Spare files take at most this fraction of the free space above the reserve.
 const FREE_SPACE_DIVISOR: u64 = 4;
 
@@ -60,7 +61,7 @@ pub(crate) struct TableFiles {
     /// The free space below which the disk counts as full.
     pub reserved_bytes: u64,
     spares: SpareFiles,
-    /// Whether the free space did not limit the spare files at the last check.
+    /// Whether the free space sufficed for the spare files of two merges at the last check.
     has_ample_space: AtomicBool,
     directory: fs::File,
 }
@@ -81,13 +82,14 @@ impl TableFiles {
     /// Also starts a thread that trims the spare files for as long as the result lives.
     pub fn open(
         directory: &Path,
-        reserved_disk_bytes: u64,
+        config: &StorageConfig,
         table_io: TableIo,
         budget: Arc<DiskBudget>,
     ) -> io::Result<Arc<Self>> {
+        let (max_bytes, reserved_disk_bytes) = (compute_max_spare_bytes(config), config.reserved_disk_bytes);
         let files = Arc::new(Self::new(directory, reserved_disk_bytes, table_io, budget)?);
         let weak_files = Arc::downgrade(&files);
-        let run_thread = move || run_trim_loop(&weak_files, MAX_SPARE_BYTES, reserved_disk_bytes);
+        let run_thread = move || run_trim_loop(&weak_files, max_bytes, reserved_disk_bytes);
         thread::Builder::new().name("trim".into()).spawn(run_thread)?;
         Ok(files)
     }
@@ -124,10 +126,14 @@ impl TableFiles {
         let total_bytes = usage.free_bytes + self.spares.sum_bytes();
         self.spares.release_space(total_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR)?;
         let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
-        self.has_ample_space.store(available_bytes >= max_bytes, Ordering::Relaxed);
+        self.has_ample_space.store(available_bytes >= max_bytes.min(SLICE_MERGE_SPARE_BYTES), Ordering::Relaxed);
         let useful_bytes = (self.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
         self.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &self.pacing)
     }
+}
+
+fn compute_max_spare_bytes(config: &StorageConfig) -> u64 {
+    SLICE_MERGE_SPARE_BYTES.max(config.write_buffer_bytes.saturating_mul(SPARE_CHECKPOINT_COUNT))
 }
 
 fn run_trim_loop(files: &Weak<TableFiles>, max_bytes: u64, reserved_disk_bytes: u64) {
@@ -147,6 +153,13 @@ mod tests {
     use coppicedb_storage::WriteLoad;
 
     use super::*;
+
+    #[test]
+    fn test_spares_of_a_large_write_buffer_hold_the_inputs_of_a_merge_of_checkpoint_tables() {
+        for (budget_bytes, expected_bytes) in [(128 << 20, 512 << 20), (4 << 30, 2 << 30)] {
+            assert_eq!(compute_max_spare_bytes(&StorageConfig::from_memory_budget(budget_bytes)), expected_bytes);
+        }
+    }
 
     #[test]
     fn test_slack_needs_direct_io_client_writes_and_ample_space() {
@@ -169,7 +182,7 @@ mod tests {
     #[test]
     fn test_spares_leave_a_full_volume_in_one_round_under_load() {
         let directory = tempfile::tempdir().unwrap();
-        let files = TableFiles::open(directory.path(), 0, TableIo::Buffered, Arc::default()).unwrap();
+        let files = TableFiles::new(directory.path(), 0, TableIo::Buffered, Arc::default()).unwrap();
         let load = WriteLoad { log_bytes: 1 << 30, ..WriteLoad::default() };
         files.pacing.update_rates(Instant::now() + Duration::from_secs(1), load, 0.0, 0.0);
         for _ in 0..3 {

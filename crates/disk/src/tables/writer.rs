@@ -182,7 +182,7 @@ mod tests {
     fn test_missing_range_sync_is_tolerated_and_its_write_errors_are_not() {
         for (error_number, expected_error) in [(libc::ENOSYS, None), (libc::EIO, Some(libc::EIO))] {
             let directory = tempfile::tempdir().unwrap();
-            let files = TableFiles::open(directory.path(), 0, TableIo::Buffered, Arc::default()).unwrap();
+            let files = open_files(directory.path(), TableIo::Buffered);
             let mut writer = TableWriter::new(files, &directory.path().join("1.table"), 0, WorkKind::Checkpoint);
             let write_table = move || {
                 crate::system_call_faults::inject_error(libc::SYS_sync_file_range, error_number);

@@ -77,7 +77,7 @@ impl KeySearch {
 
     /// Leaves the current `table`, which has no entry for the key. Returns whether the older tables matter.
     fn pass_table(&mut self, table: &Table) -> bool {
-        let is_deleted = table.get_tail().deleted_ranges.contains_key(&self.table_key);
+        let is_deleted = table.is_key_deleted(&self.table_key);
         if is_deleted {
             self.outcome = Outcome::Deleted;
         }

@@ -70,7 +70,7 @@ pub fn read_range(
     visit: &mut Visitor<'_>,
 ) -> Option<ScanStep> {
     let range = encode_range(column, &range.start, &range.end);
-    let part = limit_range(layout, &range, size.max_bytes as u64);
+    let part = limit_range(layout, &range, size);
     if part != range && !size.may_pause {
         return None;
     }
@@ -102,8 +102,12 @@ pub fn read_range(
     }
 }
 
-/// Returns a first part of `range` whose blocks have about `max_bytes` at most, or the part in its first slice.
-fn limit_range(layout: &StoreLayout, range: &KeyRange, max_bytes: u64) -> KeyRange {
+/// Returns a first part of `range` of about `size.max_bytes` at most, or the part in its first slice.
+///
+/// A read that may not pause must be repeated as a scan if it is refused, so it is judged by its live data, and not by
+/// its blocks. That lies between the largest table's part, if the others only replace its entries, and the sum of all.
+fn limit_range(layout: &StoreLayout, range: &KeyRange, size: ReadAhead) -> KeyRange {
+    let max_bytes = size.max_bytes as u64;
     let slice_index = layout.find_slice(&range.start);
     let mut part = slice_index.map_or_else(|| range.clone(), |index| range.intersect(&layout.get_slice_range(index)));
     let prefix_hash = find_shared_prefix(range).map(KeyHash::from_key);
@@ -117,7 +121,10 @@ fn limit_range(layout: &StoreLayout, range: &KeyRange, max_bytes: u64) -> KeyRan
         let (size_bytes, largest) = sizes.fold((0, None), |(sum, largest): (u64, Option<(u64, &Table)>), sized| {
             (sum + sized.0, largest.filter(|largest| largest.0 >= sized.0).or(Some(sized)))
         });
-        let Some((table_bytes, table)) = largest.filter(|_| size_bytes > max_bytes) else { return part };
+        let Some((table_bytes, table)) = largest else { return part };
+        if (if size.may_pause { size_bytes } else { size_bytes.midpoint(table_bytes) }) <= max_bytes {
+            return part;
+        }
         // The largest table keeps its share of `max_bytes`, and at least its first block.
         let share_bytes = (table_bytes as f64 * max_bytes as f64 / size_bytes as f64) as u64;
         let Some(end) = table.find_bound(&part, share_bytes) else { return part };

@@ -1,5 +1,7 @@
 //! A Bloom filter that keeps all bits of a key in one cache line: one bit in each of the line's eight words.
 
+use std::sync::Arc;
+
 use coppicedb_model::preload_memory;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +19,11 @@ impl KeyHash {
         Self(xxh3_64(key))
     }
 
+    #[inline]
+    fn find_line_index(self, line_count: usize) -> usize {
+        ((u128::from(self.0) * line_count as u128) >> u64::BITS) as usize
+    }
+
     /// Returns the bit of each word. The multiplication makes them depend on the bits that do not select the line.
     #[inline]
     fn compute_masks(self) -> [u64; WORD_COUNT] {
@@ -30,8 +37,8 @@ impl KeyHash {
 struct Line([u64; WORD_COUNT]);
 
 /// A filter without lines matches every hash.
-#[derive(Default)]
-pub(crate) struct Filter(Box<[Line]>);
+#[derive(Clone, Default)]
+pub(crate) struct Filter(Arc<[Line]>);
 
 impl Filter {
     pub fn compute_size_bytes(hash_count: usize) -> usize {
@@ -40,30 +47,26 @@ impl Filter {
 
     pub fn from_hashes(hashes: &[KeyHash]) -> Self {
         let line_count = Self::compute_size_bytes(hashes.len()) / LINE_BYTES;
-        let mut filter = Self(vec![Line::default(); line_count].into());
+        let mut filter = Self(std::iter::repeat_n(Line::default(), line_count).collect());
+        let lines = Arc::get_mut(&mut filter.0).expect("it has no clone");
         for &hash in hashes {
-            let line = &mut filter.0[filter.find_line_index(hash)];
+            let line = &mut lines[hash.find_line_index(line_count)];
             line.0.iter_mut().zip(hash.compute_masks()).for_each(|(word, mask)| *word |= mask);
         }
         filter
     }
 
-    #[inline]
-    fn find_line_index(&self, hash: KeyHash) -> usize {
-        ((u128::from(hash.0) * self.0.len() as u128) >> u64::BITS) as usize
-    }
-
     /// Starts to load the line that [`Self::may_contain`] will read.
     #[inline]
     pub fn preload_line(&self, hash: KeyHash) {
-        if let Some(line) = self.0.get(self.find_line_index(hash)) {
+        if let Some(line) = self.0.get(hash.find_line_index(self.0.len())) {
             preload_memory(&line.0[..]);
         }
     }
 
     #[inline]
     pub fn may_contain(&self, hash: KeyHash) -> bool {
-        let Some(line) = self.0.get(self.find_line_index(hash)) else { return true };
+        let Some(line) = self.0.get(hash.find_line_index(self.0.len())) else { return true };
         line.0.iter().zip(hash.compute_masks()).fold(0, |missing_bits, (word, mask)| missing_bits | (mask & !word)) == 0
     }
 

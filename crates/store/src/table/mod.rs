@@ -80,7 +80,14 @@ struct TableState {
     tail: Arc<Tail>,
     has_tail: bool,
     has_own_tail: bool,
-    filter: Arc<Filter>,
+    /// Has the [`select_column_bit`] of each range deletion, so that most lookups pass a table without loading its tail.
+    deleting_column_bits: u64,
+    filter: Filter,
+}
+
+/// Four columns share each bit.
+fn select_column_bit(column: u8) -> u64 {
+    1u64.wrapping_shl(column.into())
 }
 
 /// An open table. A clone is cheap, and keeps the table file open.
@@ -127,17 +134,20 @@ impl Table {
             let entry_range = Some(record.range.clone());
             (Tail { index: index.finish_index(), entry_range, columns, ..Tail::default() }, Filter::default())
         });
+        let columns = tail.deleted_ranges.get_ranges().iter().map(|range| range.start[0]);
+        let deleting_column_bits = columns.fold(0, |bits, column| bits | select_column_bit(column));
         Self(Arc::new(TableState {
             record,
             file,
+            deleting_column_bits,
             tail: Arc::new(tail),
             has_tail,
             has_own_tail,
-            filter: Arc::new(filter),
+            filter,
         }))
     }
 
-    fn replace_state(&self, record: TableRecord, filter: Arc<Filter>) -> Self {
+    fn replace_state(&self, record: TableRecord, filter: Filter) -> Self {
         Self(Arc::new(TableState { record, filter, ..TableState::clone(&self.0) }))
     }
 
@@ -149,12 +159,12 @@ impl Table {
         } else {
             record.is_discarded |= block_indexes.into_iter().next().is_some();
         }
-        self.replace_state(record, Arc::clone(&self.0.filter))
+        self.replace_state(record, self.0.filter.clone())
     }
 
     /// Returns a table that needs no memory for its filter. A read of an absent key then reads one of its blocks.
     pub fn without_filter(&self) -> Self {
-        self.replace_state(self.get_record().clone(), Arc::default())
+        self.replace_state(self.get_record().clone(), Filter::default())
     }
 
     /// Returns what the manifest must store to open this table again.
@@ -204,6 +214,13 @@ impl Table {
     #[inline]
     pub(crate) fn has_entries_around(&self, range: &KeyRange) -> bool {
         self.0.tail.entry_range.as_ref().is_some_and(|entry_range| entry_range.overlaps(range))
+    }
+
+    /// Returns whether a range deletion of this table covers `table_key`.
+    #[inline]
+    pub(crate) fn is_key_deleted(&self, table_key: &Key) -> bool {
+        self.0.deleting_column_bits & select_column_bit(table_key[0]) != 0
+            && self.0.tail.deleted_ranges.contains_key(table_key)
     }
 
     /// Returns whether the block `block_index` counts as empty.

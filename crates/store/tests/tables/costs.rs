@@ -88,6 +88,19 @@ fn test_batch_of_values_and_query_each_wait_for_the_disk_once() {
 }
 
 #[test]
+fn test_query_with_overwritten_values_is_read_at_once_and_a_larger_one_not_at_all() {
+    let size = ReadAhead { max_bytes: 3 * SORT_KEY_COUNT as usize * VALUE_BYTES, may_pause: false };
+    for (table_count, value_bytes, expected_batch_count) in [(4, VALUE_BYTES, 1), (1, 4 * VALUE_BYTES, 0)] {
+        let mut store = create_store();
+        (0..table_count).for_each(|_| write_items(&mut store, 0..SORT_KEY_COUNT, Some(&vec![1; value_bytes])));
+        store.directory.take_counts();
+        let range = KeyRange::from_prefix(get_hash_prefix(&create_key(0)));
+        read_range(&store.directory, &store.layout, (1, &range), size, &mut |_, _| true);
+        assert_eq!(store.directory.take_counts().batch_count, expected_batch_count, "table_count={table_count}");
+    }
+}
+
+#[test]
 fn test_consecutive_pages_wait_for_the_disk_about_once_and_a_repeated_page_hardly_reads() {
     const PAGE_COUNT: u64 = 30;
     let store = create_aged_store(10_000);
