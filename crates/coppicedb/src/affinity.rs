@@ -48,6 +48,23 @@ pub fn share_reserved_cpus() {
     confine_thread(PROCESS_CPUS.get());
 }
 
+/// The CPUs of a thread that reads ranges. A read computes for up to a millisecond, which would delay every request of
+/// a busy shard on the same CPU. See `journal/decisions/1111-keeping-work-off-the-cpu-of-a-shard.md`.
+#[derive(Default)]
+pub struct ScanAffinity {
+    /// The argument of the last call of [`Self::follow_load`].
+    is_load_light: Option<bool>,
+}
+
+impl ScanAffinity {
+    /// Lets the calling thread use the reserved CPUs only if `is_load_light`.
+    pub fn follow_load(&mut self, is_load_light: bool) {
+        if self.is_load_light.replace(is_load_light) != Some(is_load_light) {
+            if is_load_light { share_reserved_cpus() } else { leave_reserved_cpu() }
+        }
+    }
+}
+
 /// Returns the CPUs of the node `index` of `node_count`, or `None` if the nodes should share all.
 pub fn choose_node_cpus(index: usize, node_count: usize, thread_count: u32) -> Option<CpuSet> {
     select_share(&list_allowed_cpus(), index, node_count, thread_count).map(build_cpu_set)
@@ -90,6 +107,21 @@ mod tests {
             let mut indexes = ["2", "3", "4", "5"].map(|number| choose_cpu_index(&pattern.replace('#', number), 4));
             indexes.sort_unstable();
             assert_eq!(indexes, [0, 1, 2, 3], "pattern={pattern}");
+        }
+    }
+
+    /// It needs a process of its own, as `cargo nextest` provides, and two CPUs.
+    #[test]
+    fn test_scan_thread_uses_a_reserved_cpu_only_under_a_light_load() {
+        let process_cpus = list_allowed_cpus()[..2].to_vec();
+        confine_thread(Some(&build_cpu_set(&process_cpus)));
+        reserve_cpus(1, 2, "");
+        // A node reserves its CPUs on the main thread.
+        sched_setaffinity(Some(rustix::process::getpid()), &sched_getaffinity(None).unwrap()).unwrap();
+        let mut affinity = ScanAffinity::default();
+        for (is_load_light, first_index) in [(true, 0), (false, 1), (false, 1), (true, 0)] {
+            affinity.follow_load(is_load_light);
+            assert_eq!(list_allowed_cpus(), process_cpus[first_index..], "is_load_light={is_load_light}");
         }
     }
 

@@ -3,7 +3,7 @@
 use super::inline_reads::InlineReads;
 use super::job_queue::JobQueue;
 use super::shared::{CoreInput, SharedState};
-use crate::affinity::{has_reserved_cpus, join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
+use crate::affinity::{ScanAffinity, has_reserved_cpus, join_reserved_cpu, leave_reserved_cpu, share_reserved_cpus};
 use crate::allocator::release_thread_pages;
 use crate::process::{lower_thread_priority, set_batch_scheduling, shorten_time_slice};
 use coppicedb_node::Output;
@@ -17,7 +17,7 @@ const POINT_READ_BATCH_SIZE: usize = 16;
 /// A scan waits for the disk alone, so scans need more threads. Each thread keeps megabytes of free memory.
 const EXTRA_SCAN_THREAD_COUNT: usize = 2;
 
-/// A prefetch thread uses the time that a shard leaves on its CPU. At an equal priority it would delay every turn.
+/// A thread of point reads uses the time that a shard leaves on its CPU. At an equal priority it would delay every turn.
 fn prepare_prefetch_thread() {
     share_reserved_cpus();
     lower_thread_priority();
@@ -95,11 +95,17 @@ impl StorageThreads {
             release_thread_pages();
         };
         for _ in 0..point_read_thread_count + EXTRA_SCAN_THREAD_COUNT {
+            let shared = Arc::clone(&threads.shared);
+            let mut affinity = ScanAffinity::default();
+            let run_scans = move |jobs: &mut _, events: &mut Vec<_>| {
+                affinity.follow_load(shared.get_shard(shard_index).is_load_light());
+                run_prefetches(jobs, events);
+            };
             workers.push(threads.spawn_worker(
                 "prefetch-scan",
                 &threads.scan_jobs,
-                prepare_prefetch_thread,
-                run_prefetches,
+                lower_thread_priority,
+                run_scans,
             )?);
         }
         for _ in 0..point_read_thread_count {
