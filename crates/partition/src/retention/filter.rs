@@ -71,6 +71,11 @@ impl Filter {
         size_of_val(&*self.blocks)
     }
 
+    /// Returns whether a new filter of `size_bytes` would have nearly twice the blocks, or more.
+    pub(super) fn is_far_smaller_than(&self, size_bytes: usize) -> bool {
+        self.blocks.len() * 7 <= size_bytes / size_of::<Block>() * 4
+    }
+
     pub(super) fn can_halve(&self) -> bool {
         self.blocks.len() > 1
     }

@@ -82,6 +82,12 @@ impl ExcludedHashes {
     }
 }
 
+/// Returns the size of a new filter for `segment`.
+fn compute_filter_bytes(segment: &Segment, max_bytes_per_record: f64) -> usize {
+    let bytes_per_record = MAX_FILTER_BYTES_PER_RECORD.min(max_bytes_per_record * FILTER_MEMORY_SHARE);
+    (segment.count_records() as f64 * bytes_per_record) as usize
+}
+
 fn delete_blocks(store: &mut dyn GroupStore, column: Column, last_end_sequence: u64) {
     let range = IndexKey::Block.build_range_below(column, last_end_sequence + 1);
     store.write(Effect::DeleteRange { column: RETENTION_INDEX, range });
@@ -284,8 +290,7 @@ impl RecordIndex {
             return;
         };
         let mut builder = self.builder.take().unwrap_or_else(|| {
-            let bytes_per_record = MAX_FILTER_BYTES_PER_RECORD.min(self.max_bytes_per_record * FILTER_MEMORY_SHARE);
-            let filter = Filter::new((segment.count_records() as f64 * bytes_per_record) as usize);
+            let filter = Filter::new(compute_filter_bytes(segment, self.max_bytes_per_record));
             FilterBuilder { filter, next_page_index: 0 }
         });
         if segment.advance_builder(store, &mut builder) {
@@ -324,9 +329,10 @@ impl RecordIndex {
         (self.count_records() as f64 * self.max_bytes_per_record * share) as usize
     }
 
-    /// Halves the filters with the most bytes for each record until all fit.
+    /// Halves the filters with the most bytes for each record until all fit, or starts to replace one that is too small.
     pub(super) fn limit_memory(&mut self, max_bytes_per_record: f64) {
         self.max_bytes_per_record = max_bytes_per_record;
+        self.drop_undersized_filter();
         while self.count_filter_bytes() > self.compute_memory_limit(FILTER_MEMORY_SHARE) {
             let filters = self.closed_segments.iter_mut().filter_map(|segment| {
                 let record_count = segment.count_records() as f64;
@@ -335,6 +341,25 @@ impl RecordIndex {
             });
             let Some((_, filter)) = filters.max_by(|left, right| left.0.total_cmp(&right.0)) else { return };
             filter.halve_size();
+        }
+    }
+
+    /// Drops one filter that a lower limit has left too small, if no other is missing and a larger one fits. The
+    /// background steps then build it again. A node has a low limit while it leads the groups of others.
+    fn drop_undersized_filter(&mut self) {
+        if self.has_background_work() {
+            return;
+        }
+        let free_bytes = self.compute_memory_limit(FILTER_MEMORY_SHARE).saturating_sub(self.count_filter_bytes());
+        let is_undersized = |segment: &&mut Segment| {
+            let new_bytes = compute_filter_bytes(segment, self.max_bytes_per_record);
+            segment.get_filter().is_some_and(|filter| {
+                filter.is_far_smaller_than(new_bytes) && new_bytes - filter.get_size_bytes() <= free_bytes
+            })
+        };
+        if let Some(segment) = self.closed_segments.iter_mut().rfind(is_undersized) {
+            segment.drop_filter();
+            self.unfiltered_segment_count += 1;
         }
     }
 }
@@ -497,6 +522,26 @@ mod tests {
             assert!(size.memory_bytes <= LIMIT_BYTES, "size={size:?}");
         }
         fixture.assert_records_are_found(0);
+    }
+
+    #[test]
+    fn test_filters_regain_their_size_once_the_limit_has_risen() {
+        let mut fixture = Fixture::new(6);
+        for record_count in [1, 40, 3_000, 20_000, 20_001] {
+            fixture.append_random_hashes(record_count);
+            fixture.index.close_segment(&mut fixture.store);
+        }
+        fixture.finish_background_work();
+        fixture.index.limit_memory(2.0);
+        assert!(fixture.count_page_reads(10_000) > 300);
+        for _ in 0..5 {
+            fixture.index.limit_memory(8.0);
+            fixture.assert_records_are_found(0);
+            fixture.finish_background_work();
+        }
+        assert!(fixture.count_page_reads(10_000) < 30);
+        fixture.index.limit_memory(8.0);
+        assert!(!fixture.index.has_background_work());
     }
 
     #[test]

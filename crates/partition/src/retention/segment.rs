@@ -128,6 +128,11 @@ impl Segment {
         self.filter.as_mut()
     }
 
+    /// The segment must be sealed.
+    pub(super) fn drop_filter(&mut self) {
+        self.filter = None;
+    }
+
     /// A slot of a hash table has one control byte.
     pub(super) fn count_table_bytes(&self) -> usize {
         self.shards.iter().map(|shard| shard.capacity() * 8 / 7).sum::<usize>() * (size_of::<(HashBytes, u32)>() + 1)
