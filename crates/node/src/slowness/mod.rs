@@ -4,7 +4,7 @@
 //! compares its peers, and tells each its verdict. A node is degraded once half of its peers find it slow, and until
 //! they have not for its recovery delay. See `journal/decisions/401-slow-nodes.md`.
 //!
-//! A verdict on one shard also counts for the other shards of its process, while few nodes of the cluster are degraded.
+//! A lasting verdict on one shard also counts for the other shards of its process, while few nodes of the cluster are degraded.
 //!
 //! A report also tells whether its sender's store is behind, so that its leaders shed their batch writes.
 //!
@@ -43,6 +43,8 @@ const DISPLACEMENT_WINDOWS: u32 = 3;
 /// One verdict cannot tell which end of a link is slow.
 const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
+/// A shard's verdicts count for its process once it has had this many. A burst of 4 s causes five verdicts.
+const SHARING_WINDOW_COUNT: u32 = 12;
 /// A whole process gives up its groups or its clients only if at most one node in this many is then degraded.
 /// The only degraded process can always give up its clients.
 const NODES_PER_RELIEVED_NODE: usize = 4;
@@ -100,6 +102,8 @@ pub(crate) struct SlownessMonitor {
     /// The windows since enough peers last found this node slow.
     healthy_windows: u32,
     recovery_windows: u32,
+    /// The windows in which enough peers have found it slow, since the start of a degradation that was no relapse.
+    slow_window_count: u32,
     storage_behind_since: Option<MonotonicTime>,
     /// See [`coppicedb_replica::ReplicaStatistics::repeated_deposition_count`].
     deposition_count: u64,
@@ -127,6 +131,7 @@ impl SlownessMonitor {
             degradation_count: 0,
             healthy_windows: u32::MAX,
             recovery_windows: MIN_RECOVERY_WINDOWS,
+            slow_window_count: 0,
             storage_behind_since: None,
             deposition_count: 0,
             verdict_reader: VerdictReader::new(shared_verdicts),
@@ -315,7 +320,9 @@ impl SlownessMonitor {
             2 * causes.len() >= self.peers.len() && (causes.len() >= MIN_VERDICT_COUNT || self.degradation.is_some());
         causes.sort_unstable();
         let own_cause = causes.get(causes.len() / 2).copied().filter(|_| is_slow);
-        let shared_cause = self.verdict_reader.exchange_verdicts(own_cause);
+        self.slow_window_count = self.slow_window_count.saturating_add(own_cause.is_some().into());
+        let is_lasting = self.degradation.is_some() && self.slow_window_count >= SHARING_WINDOW_COUNT;
+        let shared_cause = self.verdict_reader.exchange_verdicts(own_cause.filter(|_| is_lasting));
         if let Some(cause) = own_cause.or(shared_cause.filter(|_| self.has_spare_nodes || self.degradation.is_some())) {
             self.mark_degraded(cause);
         } else if is_slow {
@@ -339,6 +346,7 @@ impl SlownessMonitor {
             let is_relapse = self.healthy_windows < longer_delay;
             self.recovery_windows =
                 if is_relapse { longer_delay.min(MAX_RECOVERY_WINDOWS) } else { MIN_RECOVERY_WINDOWS };
+            self.slow_window_count = if is_relapse { self.slow_window_count } else { 0 };
             self.degradation_count += 1;
             let recovery_delay = self.window_duration * self.recovery_windows;
             tracing::warn!(%cause, ?recovery_delay, "this node is degraded: it is far slower than its peers, and hands off its leaderships");

@@ -226,10 +226,17 @@ fn test_loaded_peers_take_only_the_groups_of_a_far_longer_queue() {
 fn test_shards_of_a_process_are_degraded_and_recover_together() {
     let mut mesh = Mesh::with_shards(8, 2);
     let expected_nodes = [(0, Degradation::Cpu), (1, Degradation::Cpu)];
-    assert_eq!(mesh.run_windows(7, &[PAUSING]), expected_nodes);
+    assert_eq!(mesh.run_windows(20, &[PAUSING]), expected_nodes);
     assert_eq!(mesh.run_windows(100, &[PAUSING]), expected_nodes);
     assert_eq!(mesh.run_windows(40, &[]), []);
     assert_eq!(Mesh::with_shards(6, 2).run_windows(20, &[PAUSING]), [(0, Degradation::Cpu)], "too few other nodes");
+}
+
+#[test]
+fn test_burst_degrades_only_the_shard_that_it_has_delayed() {
+    let mut mesh = Mesh::with_shards(8, 2);
+    mesh.run_windows(6, &[PAUSING]);
+    assert_eq!(mesh.run_windows(20, &[]), [(0, Degradation::Cpu)]);
 }
 
 #[test]
