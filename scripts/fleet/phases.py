@@ -28,9 +28,9 @@ RATE_STEP_FACTOR = 0.7
 MAX_SEARCH_STEP_COUNT = 6
 OVERLOAD_FACTORS = [0.5, 2, 2, 0.5, 5, 5, 0.5]
 OVERLOAD_CONCURRENCY_FACTOR = 16
-# An open loop has the connections for about one second of its requests, within this range. After a stall, the
-# handshakes of more would take a small machine's whole core for many seconds.
-MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT = 256, 2048
+# An open loop has the connections for about one second of its requests, within these limits. After a stall, the
+# handshakes of more would take a generator thread's whole core for many seconds.
+MIN_CONNECTION_COUNT, MAX_CONNECTIONS_PER_THREAD = 256, 2048
 REQUESTS_PER_ITEM_WRITE = 2
 # A fill that stalls ends before another machine takes over its share, so that it cannot reset accounts later.
 # The last batches of a share are those of the slowest group, which can refuse them for over a minute.
@@ -232,7 +232,8 @@ class PhaseRunner:
 
     def _build_rate_flags(self, write_rate: float) -> str:
         request_rate = round(REQUESTS_PER_ITEM_WRITE * write_rate / self._generator.process_count)
-        concurrency = min(max(request_rate, MIN_CONNECTION_COUNT), MAX_CONNECTION_COUNT)
+        max_count = MAX_CONNECTIONS_PER_THREAD * self._options.generator_threads
+        concurrency = min(max(request_rate, MIN_CONNECTION_COUNT), max_count)
         return f"--write-rate={write_rate} --concurrency={concurrency}"
 
     def _take_warmup(self) -> int:

@@ -35,6 +35,8 @@ const BASELINE_WINDOW_FRAME_COUNT: u32 = 16;
 const MIN_RISE_TO_RANGE_RATIO: i64 = 2;
 /// Longer intervals between the frames for a saturated node would make the tries in them time out.
 const MAX_PEER_FLUSH_DELAY: Duration = Duration::from_millis(200);
+/// Up to this queueing delay of a peer, the write interval of its trunk suffices, and a flush delay would only add to it.
+const MAX_TRUNK_PEER_DELAY: Duration = Duration::from_millis(100);
 /// A peer's frames are delayed longer only if its queueing delay exceeds this multiple of the local one.
 const OUTLIER_FACTOR: u32 = 3;
 /// Frames with more messages than this on average gain less from the grid than their forwarding costs.
@@ -61,6 +63,21 @@ impl TransitBaseline {
             window_started_at: now,
             window_frame_count: 0,
         }
+    }
+
+    /// Creates the baseline of a process from its first frame.
+    pub fn from_frame(sent_at: MonotonicTime, now: MonotonicTime) -> Self {
+        Self::new(now.0.wrapping_sub(sent_at.0) as i64, now)
+    }
+
+    /// Records a frame, and returns its queueing delay.
+    pub fn measure_delay(&mut self, sent_at: MonotonicTime, now: MonotonicTime) -> Duration {
+        let offset_ns = now.0.wrapping_sub(sent_at.0) as i64;
+        let elapsed_ns = (now - self.observed_at).as_nanos() as f64;
+        let excess_ns = offset_ns.wrapping_sub(self.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
+        let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
+        self.observe_frame(offset_ns, delay_ns as i64, now);
+        Duration::from_nanos(delay_ns as u64)
     }
 
     /// Records a frame with `offset_ns`, of which `delay_ns` count as queueing.
@@ -114,16 +131,14 @@ impl Batching {
         sent_at: MonotonicTime,
         now: MonotonicTime,
     ) -> TransitBaseline {
-        let offset_ns = now.0.wrapping_sub(sent_at.0) as i64;
-        let Some(mut baseline) = baseline else { return TransitBaseline::new(offset_ns, now) };
-        let elapsed_ns = (now - baseline.observed_at).as_nanos() as f64;
-        let excess_ns = offset_ns.wrapping_sub(baseline.offset_ns) as f64 - elapsed_ns / DRIFT_DIVISOR;
-        let delay_ns = excess_ns.max(0.0) * (1.0 - elapsed_ns / BASELINE_LIFETIME_NS).max(0.0);
+        let Some(mut baseline) = baseline else { return TransitBaseline::from_frame(sent_at, now) };
+        let delay = baseline.measure_delay(sent_at, now);
+        let delay_ns = delay.as_nanos() as f64;
         if now != self.sampled_at {
             self.turn_peak_ns = 0.0;
             self.frame_delays.clear();
         }
-        self.frame_delays.push(Duration::from_nanos(delay_ns as u64));
+        self.frame_delays.push(delay);
         let interval_count = (now - std::mem::replace(&mut self.sampled_at, now)).div_duration_f64(SAMPLE_INTERVAL);
         let weight =
             if self.get_queueing_delay() > self.config.max_flush_delay { interval_count.max(1.0) } else { 1.0 };
@@ -132,7 +147,6 @@ impl Batching {
         self.median_delay_ns =
             (self.median_delay_ns * step).max(MIN_MEDIAN_NS).max(self.turn_peak_ns * MIN_SHARE_OF_TURN_PEAK);
         self.turn_peak_ns = self.turn_peak_ns.max(self.median_delay_ns);
-        baseline.observe_frame(offset_ns, delay_ns as i64, now);
         baseline
     }
 
@@ -151,7 +165,7 @@ impl Batching {
     /// are, and a delay would only add to the latency by which gateways limit their calls.
     pub fn choose_peer_flush_delay(&self, delay: Duration) -> Duration {
         let is_outlier = delay > self.get_queueing_delay() * OUTLIER_FACTOR;
-        if is_outlier {
+        if is_outlier && (!self.has_trunks || delay > MAX_TRUNK_PEER_DELAY) {
             delay.min(MAX_PEER_FLUSH_DELAY).mul_f64(FLUSH_DELAY_FACTOR).min(MAX_PEER_FLUSH_DELAY)
         } else {
             Duration::ZERO
@@ -223,6 +237,13 @@ mod tests {
         let delays = [Duration::from_millis(50), Duration::from_millis(80), Duration::MAX];
         assert_eq!(delays.map(|delay| batching.choose_peer_flush_delay(delay).as_millis()), [0, 160, 200]);
         assert_eq!(batching.get_reported_delay(100), None);
+    }
+
+    #[test]
+    fn test_frames_on_trunks_get_a_flush_delay_only_for_a_peer_with_a_very_long_queue() {
+        let batching = Batching { has_trunks: true, ..Batching::new(BatchingConfig::default()) };
+        let delays = [Duration::from_millis(80), Duration::from_millis(150)];
+        assert_eq!(delays.map(|delay| batching.choose_peer_flush_delay(delay).as_millis()), [0, 200]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod flush_delays;
 mod frame;
 mod grid;
 mod interface;
+mod link_delay;
 mod links;
 mod multiplexer;
 mod network;

@@ -11,13 +11,20 @@
 //! Invariants: the frames from one shard to another take one path, so they stay in order unless their trunk changes. The
 //! end of a connection is reported to every shard that has sent or received on it, after its last frame.
 
+use crate::link_delay::LinkDelay;
 use crate::trunks::{Trunk, Trunks};
 use crate::write_queue::WriteQueue;
-use crate::{BatchingConfig, Network};
+use crate::{BatchingConfig, Header, Network};
 use coppicedb_protocol::{MonotonicTime, PeerAddress, format_shard_address, parse_shard_address};
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+/// The network of a shard learns the slow links at this interval.
+const SLOW_LINK_INTERVAL: Duration = Duration::from_millis(50);
+/// A link is slow if its delay exceeds this multiple of the shard's median, plus `MIN_SLOW_LINK_DELAY`.
+const SLOW_LINK_FACTOR: u32 = 2;
+const MIN_SLOW_LINK_DELAY: Duration = Duration::from_millis(2);
 
 /// A message between two shards of a process. The messages from one shard to another must be delivered in order.
 pub struct ShardMessage {
@@ -58,6 +65,8 @@ struct RemoteProcess {
     carrier_indexes: BTreeSet<u8>,
     /// By its latest payload, or 0. A trunk that ends is therefore not used again until that process answers.
     active_shard_count: usize,
+    /// Measured only while this shard uses trunks.
+    delay: LinkDelay,
 }
 
 impl RemoteProcess {
@@ -97,6 +106,9 @@ pub struct Multiplexer {
     trunk_frame_count: u64,
     write_interval: Duration,
     write_queue: WriteQueue,
+    /// A connection to each process from which a payload has arrived in the current turn.
+    sampled_peers: Vec<PeerAddress>,
+    slow_links_listed_at: MonotonicTime,
     payloads: Vec<(PeerAddress, Vec<u8>)>,
     messages: Vec<(u8, ShardMessage)>,
 }
@@ -113,6 +125,8 @@ impl Multiplexer {
             trunk_frame_count: 0,
             write_interval: Duration::ZERO,
             write_queue: WriteQueue::default(),
+            sampled_peers: Vec::new(),
+            slow_links_listed_at: MonotonicTime::default(),
             shard_index,
             address,
             owner_count,
@@ -126,9 +140,20 @@ impl Multiplexer {
 
     /// Adapts to the load of the shard's `network`, and returns the least time between two writes to a connection.
     pub fn observe_load(&mut self, network: &mut Network, now: MonotonicTime) -> Duration {
+        for peer in self.sampled_peers.drain(..) {
+            find_process(&mut self.remote_processes, parse_shard_address(&peer).0).delay.finish_turn(now);
+        }
+        self.trunks.queueing_delay = network.get_queueing_delay();
         self.trunks.observe_load(network.get_counters().sent_message_count, network.get_map(), now);
         self.write_interval = self.trunks.get_write_interval(network.get_queueing_delay());
         network.observe_trunks(!self.write_interval.is_zero(), std::mem::take(&mut self.trunk_frame_count));
+        if now - self.slow_links_listed_at >= SLOW_LINK_INTERVAL {
+            self.slow_links_listed_at = now;
+            let max_delay = network.get_queueing_delay() * SLOW_LINK_FACTOR + MIN_SLOW_LINK_DELAY;
+            let delays =
+                self.remote_processes.iter().map(|(address, process)| (address, process.delay.get_average(now)));
+            network.set_slow_links(delays.filter(|(_, delay)| *delay > max_delay));
+        }
         self.write_interval
     }
 
@@ -164,12 +189,18 @@ impl Multiplexer {
     /// Handles a payload that arrived on this shard's connection to `peer`.
     pub fn handle_payload(&mut self, peer: &PeerAddress, payload: &[u8], mut handle_event: impl FnMut(PeerEvent<'_>)) {
         let Some((frame, &[destination_index, last_index, source_index])) = payload.split_last_chunk() else { return };
+        let (process_address, peer_index) = parse_shard_address(peer);
+        if !self.write_interval.is_zero()
+            && let Some((header, _)) = Header::read_from(frame)
+            && find_process(&mut self.remote_processes, process_address).delay.observe_frame(header.sent_at)
+        {
+            self.sampled_peers.push(peer.clone());
+        }
         // The network refuses a frame for a shard that is no longer active, like any other that is misdirected.
         if destination_index != self.shard_index && usize::from(destination_index) < self.owner_count {
             add_user(&mut self.connection_users, peer, destination_index);
             return self.send_message(destination_index, Body::Receive { peer: peer.clone(), payload: payload.into() });
         }
-        let (process_address, peer_index) = parse_shard_address(peer);
         let process = find_process(&mut self.remote_processes, process_address);
         process.carrier_indexes.insert(peer_index);
         process.active_shard_count = usize::from(last_index) + 1;
@@ -226,7 +257,12 @@ impl Multiplexer {
         payloads: &mut Vec<(PeerAddress, Vec<u8>)>,
         messages: &mut Vec<(u8, ShardMessage)>,
     ) {
-        self.write_queue.exchange_payloads(&mut self.payloads, self.write_interval, now);
+        let get_interval = (!self.write_interval.is_zero()).then_some(|peer: &PeerAddress| {
+            let process = self.remote_processes.get(parse_shard_address(peer).0);
+            let link_delay = process.map_or(Duration::ZERO, |process| process.delay.get_average(now));
+            self.write_interval.max(self.trunks.get_link_interval(link_delay))
+        });
+        self.write_queue.exchange_payloads(&mut self.payloads, get_interval, now);
         // A user is recorded only now, because a disconnect since its message arrived concerned an earlier connection.
         for (destination, payload) in &self.payloads {
             if let Some(&source_index) = payload.last().filter(|&&index| index != self.shard_index) {
@@ -266,6 +302,7 @@ impl Multiplexer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use coppicedb_protocol::NodeId;
 
     /// The multiplexers of one process, and the events that each has produced.
     struct Process {
@@ -373,6 +410,56 @@ mod tests {
         // The shard at the other end of the trunk may no longer exist.
         local.shards[0].send_frame("b:1/2".into(), vec![9]);
         assert_eq!(&*local.run_turns()[2][0].0, "b:1/2");
+    }
+
+    /// Runs one shard for `duration_ms` from `start_ms`. In each millisecond it gets a frame from `b:1` and from `c:1`,
+    /// the former after `delay_ms`, and answers both. Returns its number of writes to each.
+    fn count_writes(
+        (shard, network): &mut (Multiplexer, Network),
+        start_ms: u64,
+        duration_ms: u64,
+        delay_ms: u64,
+    ) -> [usize; 2] {
+        let peers: [PeerAddress; 2] = ["b:1".into(), "c:1".into()];
+        let mut write_counts = [0; 2];
+        for now_ms in start_ms..start_ms + duration_ms {
+            let now = MonotonicTime(now_ms * 1_000_000);
+            for (peer, sent_ms) in peers.iter().zip([now_ms - delay_ms, now_ms]) {
+                let mut payload = vec![0; crate::HEADER_BYTES + 3];
+                let sent_at = MonotonicTime(sent_ms * 1_000_000);
+                Header { format_version: crate::FIRST_HEADER_VERSION, sent_at, ..Header::default() }
+                    .write_to(&mut payload);
+                shard.handle_payload(peer, &payload, |_| {});
+                shard.payloads.push((peer.clone(), Vec::new()));
+            }
+            shard.observe_load(network, now);
+            let mut payloads = Vec::new();
+            shard.take_output(now, &mut payloads, &mut Vec::new());
+            for (count, peer) in write_counts.iter_mut().zip(&peers) {
+                *count += usize::from(payloads.iter().any(|(destination, _)| destination == peer));
+            }
+        }
+        write_counts
+    }
+
+    #[test]
+    fn test_only_a_link_with_a_queue_gets_fewer_writes_and_is_reported_as_slow() {
+        let config = BatchingConfig { min_trunk_message_rate: 0.0, ..BatchingConfig::default() };
+        let map = std::sync::Arc::new(crate::trunks::tests::create_map(24));
+        let mut network = Network::new(NodeId(1), 1, config);
+        network.apply_map(map.clone());
+        let mut local = (Multiplexer::new("a:1".into(), 2, config), network);
+        let list_slow_links =
+            |network: &Network| [2, 3].map(|id| !network.get_slow_link_delay(&map.nodes[&NodeId(id)]).is_zero());
+        assert_eq!(count_writes(&mut local, 1_000, 100, 0), [100, 100]);
+
+        count_writes(&mut local, 1_100, 100, 10);
+        assert_eq!(count_writes(&mut local, 1_200, 100, 10), [5, 100]);
+        assert_eq!(list_slow_links(&local.1), [true, false]);
+
+        count_writes(&mut local, 1_300, 100, 0);
+        assert_eq!(count_writes(&mut local, 1_400, 100, 0), [100, 100]);
+        assert_eq!(list_slow_links(&local.1), [false, false]);
     }
 
     #[test]

@@ -9,15 +9,25 @@
 use crate::BatchingConfig;
 use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeState, PeerAddress};
 use rustc_hash::FxHashMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 const RATE_WINDOW: Duration = Duration::from_millis(250);
 /// A shard stops using trunks below this share of the rate at which it starts, since each change can reorder frames.
 const HYSTERESIS_FACTOR: f64 = 0.5;
-/// The write interval is this multiple of the queueing delay, so it grows until the network keeps up with the packets.
-const DELAY_FACTOR: u32 = 2;
-/// It is at most this multiple of its minimum.
-const MAX_INTERVAL_FACTOR: u32 = 32;
+/// While the network of many processes has queues, a packet costs more than a change of thread, so this share of the rate suffices.
+const QUEUEING_RATE_FACTOR: f64 = 0.25;
+/// The write interval is a multiple of the median queueing delay, so it grows until the network keeps up with the
+/// packets. Each peer adds packets, so the multiple rises by one for this many processes, within `DELAY_FACTORS`.
+const PROCESSES_PER_DELAY_FACTOR: usize = 8;
+const DELAY_FACTORS: RangeInclusive<usize> = 2..=6;
+/// That interval is at most this multiple of its minimum.
+const MAX_INTERVAL_FACTOR: u32 = 16;
+/// The interval of one link is at least this multiple of that link's own queueing delay, so that all peers of a slow
+/// machine send it fewer packets, and not only the machine itself.
+const LINK_DELAY_FACTOR: u32 = 2;
+/// That interval is at most this multiple of the minimum.
+const MAX_LINK_INTERVAL_FACTOR: u32 = 64;
 
 /// The shards at the two ends of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +41,8 @@ pub(crate) struct Trunks {
     process_address: PeerAddress,
     shard_count: usize,
     is_busy: bool,
+    /// The median queueing delay of the frames that the shard receives.
+    pub queueing_delay: Duration,
     window_started_at: MonotonicTime,
     /// The shard's total of sent messages at `window_started_at`.
     window_message_count: u64,
@@ -46,6 +58,7 @@ impl Trunks {
             process_address,
             shard_count,
             is_busy: false,
+            queueing_delay: Duration::ZERO,
             window_started_at: MonotonicTime::default(),
             window_message_count: 0,
             ranks: FxHashMap::default(),
@@ -61,7 +74,11 @@ impl Trunks {
         }
         let rate = (message_count - self.window_message_count) as f64 / elapsed.as_secs_f64();
         (self.window_started_at, self.window_message_count) = (now, message_count);
-        self.is_busy = rate >= self.config.min_trunk_message_rate * if self.is_busy { HYSTERESIS_FACTOR } else { 1.0 };
+        let threshold_factor = if self.is_busy { HYSTERESIS_FACTOR } else { 1.0 };
+        let has_queues = self.queueing_delay >= self.config.min_queueing_delay.mul_f64(threshold_factor)
+            && map.count_processes() >= self.config.min_node_count;
+        let min_rate = self.config.min_trunk_message_rate * if has_queues { QUEUEING_RATE_FACTOR } else { 1.0 };
+        self.is_busy = rate >= min_rate * threshold_factor;
         if self.is_busy && self.map_version != map.version {
             let processes = map.nodes.values().filter(|node| node.shard_index == 0 && node.state != NodeState::Removed);
             let mut addresses: Vec<_> = processes.map(|node| node.peer_address.clone()).collect();
@@ -92,11 +109,18 @@ impl Trunks {
         })
     }
 
-    /// Returns the least time between two writes to one connection, which is zero without trunks.
+    /// Returns the least time between two writes to any connection, which is zero without trunks.
     pub fn get_write_interval(&self, queueing_delay: Duration) -> Duration {
         let min_interval = self.config.min_trunk_write_interval;
-        let interval = (queueing_delay * DELAY_FACTOR).clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
+        let factor =
+            (self.ranks.len() / PROCESSES_PER_DELAY_FACTOR).clamp(*DELAY_FACTORS.start(), *DELAY_FACTORS.end());
+        let interval = (queueing_delay * factor as u32).clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
         self.count_trunks(self.shard_count).map_or(Duration::ZERO, |_| interval)
+    }
+
+    /// Returns the least time between two writes to a process whose frames have the queueing delay `link_delay`.
+    pub fn get_link_interval(&self, link_delay: Duration) -> Duration {
+        (link_delay * LINK_DELAY_FACTOR).min(self.config.min_trunk_write_interval * MAX_LINK_INTERVAL_FACTOR)
     }
 }
 
@@ -173,5 +197,24 @@ pub(crate) mod tests {
             assert_eq!(trunks.get_write_interval(Duration::ZERO) > Duration::ZERO, is_expected, "rate={rate}");
             assert_eq!(trunks.choose_trunk("b:1", 3, 3), None, "a retired shard keeps its own connection");
         }
+    }
+
+    #[test]
+    fn test_queues_in_a_large_cluster_start_trunks_at_a_lower_rate() {
+        for (process_count, delay_us, is_expected) in [(24, 900, false), (24, 1_000, true), (6, 1_000, false)] {
+            let mut trunks = Trunks::new(BatchingConfig::default(), format_address(0), 4);
+            trunks.queueing_delay = Duration::from_micros(delay_us);
+            trunks.observe_load(2_000, &create_map(process_count), MonotonicTime::default() + Duration::from_secs(1));
+            let has_trunk = trunks.choose_trunk("b:1", 4, 3).is_some();
+            assert_eq!(has_trunk, is_expected, "process_count={process_count}, delay_us={delay_us}");
+        }
+    }
+
+    #[test]
+    fn test_write_interval_grows_with_the_number_of_processes_up_to_a_limit() {
+        let get_interval_ms = |(process_count, delay_ms)| {
+            create_busy_trunks(0, process_count, 4).get_write_interval(Duration::from_millis(delay_ms)).as_millis()
+        };
+        assert_eq!([(6, 1), (24, 1), (100, 1), (100, 5)].map(get_interval_ms), [2, 3, 6, 8]);
     }
 }

@@ -8,55 +8,57 @@ use coppicedb_protocol::{MonotonicTime, PeerAddress};
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
-struct HeldPayload {
-    queued_at: MonotonicTime,
-    due_at: MonotonicTime,
-    destination: PeerAddress,
-    bytes: Vec<u8>,
+#[derive(Default)]
+struct Connection {
+    written_at: Option<MonotonicTime>,
+    /// Each with the time at which it was queued.
+    held_payloads: Vec<(MonotonicTime, Vec<u8>)>,
 }
 
 #[derive(Default)]
 pub(crate) struct WriteQueue {
-    /// The time of the latest write of each connection, which can be in the future.
-    write_times: FxHashMap<PeerAddress, MonotonicTime>,
-    held_payloads: Vec<HeldPayload>,
+    connections: FxHashMap<PeerAddress, Connection>,
+    /// The time of the next write of each connection that has held payloads.
+    due_writes: Vec<(MonotonicTime, PeerAddress)>,
 }
 
 impl WriteQueue {
-    /// Takes `payloads`, and replaces them with those that are due.
+    /// Takes `payloads`, and replaces them with those that are due. `get_interval` returns the least time between two
+    /// writes to a connection, and is `None` if no connection has one.
     pub fn exchange_payloads(
         &mut self,
         payloads: &mut Vec<(PeerAddress, Vec<u8>)>,
-        interval: Duration,
+        get_interval: Option<impl Fn(&PeerAddress) -> Duration>,
         now: MonotonicTime,
     ) {
-        if interval.is_zero() && self.held_payloads.is_empty() {
-            return self.write_times.clear();
+        if get_interval.is_none() && self.due_writes.is_empty() {
+            return self.connections.clear();
         }
         for (destination, bytes) in payloads.drain(..) {
-            let due_at = self.write_times.entry(destination.clone()).or_insert(now);
-            if *due_at < now {
-                *due_at = now.max(*due_at + interval);
+            let connection = self.connections.entry(destination.clone()).or_default();
+            if connection.held_payloads.is_empty() {
+                let interval = get_interval.as_ref().map_or(Duration::ZERO, |get_interval| get_interval(&destination));
+                let due_at = connection.written_at.map_or(now, |time| now.max(time + interval));
+                self.due_writes.push((due_at, destination));
             }
-            self.held_payloads.push(HeldPayload { queued_at: now, due_at: *due_at, destination, bytes });
+            connection.held_payloads.push((now, bytes));
         }
-        // A write that is late also takes the payloads of this turn.
-        for held in self.held_payloads.iter().filter(|held| held.due_at < now) {
-            self.write_times.entry(held.destination.clone()).insert_entry(now);
-        }
-        let is_due = |held: &mut HeldPayload| self.write_times[&held.destination] <= now;
-        for HeldPayload { queued_at, destination, mut bytes, .. } in self.held_payloads.extract_if(.., is_due) {
-            // The receiver would take the wait for queueing, and answer it with longer waits and less background work.
-            if let Some((header, _)) = Header::read_from(&bytes) {
-                Header { sent_at: header.sent_at + (now - queued_at), ..header }.write_to(&mut bytes);
+        for (_, destination) in self.due_writes.extract_if(.., |(due_at, _)| *due_at <= now) {
+            let connection = self.connections.get_mut(&destination).expect("a due write has a connection");
+            connection.written_at = Some(now);
+            for (queued_at, mut bytes) in connection.held_payloads.drain(..) {
+                // The receiver would take the wait for queueing, and answer it with longer waits and less background work.
+                if let Some((header, _)) = Header::read_from(&bytes) {
+                    Header { sent_at: header.sent_at + (now - queued_at), ..header }.write_to(&mut bytes);
+                }
+                payloads.push((destination.clone(), bytes));
             }
-            payloads.push((destination, bytes));
         }
     }
 
     /// Returns the time at which the next payload is due.
     pub fn get_next_write(&self) -> Option<MonotonicTime> {
-        self.held_payloads.iter().map(|held| held.due_at).min()
+        self.due_writes.iter().map(|(due_at, _)| *due_at).min()
     }
 }
 
@@ -77,7 +79,7 @@ mod tests {
             now = now + MAX_LATENESS.mul_f64(rng.f64()) + Duration::from_nanos(1);
             let interval = if turn_index / 500 % 4 == 3 { Duration::ZERO } else { MAX_INTERVAL };
             let mut payloads = vec![(rng.usize(..3).to_string().into(), now.0.to_le_bytes().to_vec())];
-            queue.exchange_payloads(&mut payloads, interval, now);
+            queue.exchange_payloads(&mut payloads, (!interval.is_zero()).then_some(|_: &_| interval), now);
             pending_count = pending_count + 1 - payloads.len();
             assert_eq!(queue.get_next_write().is_some_and(|time| time > now), pending_count > 0);
             for (destination, bytes) in payloads {
@@ -102,7 +104,7 @@ mod tests {
         let mut payloads = Vec::new();
         for (frame_count, now_ns) in [(1, 10), (1, 20), (0, 115)] {
             payloads = vec![("a".into(), frame.clone()); frame_count];
-            queue.exchange_payloads(&mut payloads, Duration::from_nanos(100), MonotonicTime(now_ns));
+            queue.exchange_payloads(&mut payloads, Some(|_: &_| Duration::from_nanos(100)), MonotonicTime(now_ns));
         }
         assert_eq!(Header::read_from(&payloads[0].1).unwrap().0, Header { sent_at: MonotonicTime(100), ..header });
     }

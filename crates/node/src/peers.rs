@@ -8,13 +8,14 @@ use coppicedb_budget::Budget;
 use coppicedb_controller::Agent;
 use coppicedb_model::TableId;
 use coppicedb_network::{BatchingConfig, Deadline, Network};
-use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId};
+use coppicedb_protocol::{GroupId, GroupRequest, GroupResult, MAX_CLEANUP_DELAY, MonotonicTime, NodeId, NodeRecord};
 use coppicedb_replica::ReplicaHost;
 use coppicedb_router::{Delivery, RouterMessage, Transport, TryId};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// How long the commit of data keys may wait for other traffic, unless a request waits for one of them.
+/// How long the commit of data keys may wait for other traffic, unless a request waits for one of them. On a trunk,
+/// it waits only for the next write.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Peers {
@@ -108,7 +109,7 @@ impl Transport for RouterTransport<'_> {
         let term_confirmation = if request.is_item_read() { self.host.get_term_confirmation(group_id) } else { None };
         let max_delay = match request {
             GroupRequest::Commit { keys, .. } if TableId::from_key(&keys[0]) == TableId::LEDGER => MAX_CLEANUP_DELAY,
-            GroupRequest::Commit { .. } => MAX_COMMIT_DELAY,
+            GroupRequest::Commit { .. } if !self.peers.network.has_trunks() => MAX_COMMIT_DELAY,
             _ => Duration::ZERO,
         };
         // A late catalog change could delete a table that was created after its timeout.
@@ -152,6 +153,10 @@ impl Transport for RouterTransport<'_> {
 
     fn report_timeout(&mut self, node_id: NodeId) {
         self.peers.network.suspect_connection(node_id);
+    }
+
+    fn get_slow_link_delay(&self, node: &NodeRecord) -> Duration {
+        self.peers.network.get_slow_link_delay(node)
     }
 
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId> {

@@ -2,7 +2,7 @@
 
 use coppicedb_protocol::{
     AttemptId, ClientResult, ClusterMap, GroupId, GroupRequest, GroupResult, HybridClock, Keys, Limit, MapPosition,
-    MonotonicTime, NodeId, Route,
+    MonotonicTime, NodeId, NodeRecord, Route,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -154,6 +154,9 @@ pub trait Transport {
 
     /// Reports that a request to `node_id` has timed out.
     fn report_timeout(&mut self, node_id: NodeId);
+
+    /// Returns the queueing delay of the link to `node` if it is far above that of the others, or else zero.
+    fn get_slow_link_delay(&self, node: &NodeRecord) -> Duration;
 
     /// Returns the leader that the local replica of the group follows or is.
     fn get_local_leader(&self, group_id: GroupId) -> Option<NodeId>;

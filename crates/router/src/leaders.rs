@@ -80,8 +80,8 @@ impl Leaders {
     }
 
     /// Returns the follower through which a read should reach `leader_id`, unless the local replica can confirm it.
-    /// Gateways in other processes all choose the same one, so that their reads share its frames. The map lists a
-    /// lagging follower last.
+    /// Gateways in other processes all choose the same one, so that their reads share its frames, unless
+    /// their link to it is slow. The map lists a lagging follower last.
     pub fn choose_follower(
         &self,
         context: &RouterContext<'_>,
@@ -101,7 +101,9 @@ impl Leaders {
         let followers =
             members.iter().filter(|&&id| id != leader_id && !self.is_excluded(id, ROTATION_EXCLUSION, context.now));
         let followers = followers.filter_map(|id| context.map.nodes.get(id)).filter(|node| node.is_fit_to_lead());
-        followers.min_by_key(|node| node.process_id != process_id).map(|node| node.id)
+        followers
+            .min_by_key(|node| (node.process_id != process_id, context.transport.get_slow_link_delay(node)))
+            .map(|node| node.id)
     }
 
     pub fn avoid_followers(&mut self, group_id: GroupId, now: MonotonicTime) {

@@ -14,7 +14,7 @@ use crate::frame::{Deadline, Envelope, FIRST_HEADER_VERSION, HEADER_BYTES, LinkM
 use crate::grid::Grid;
 use crate::links::{Detour, Links};
 use crate::{BatchingConfig, MessageList, Payload, PeerCounters, RelayPurpose, TrafficClass};
-use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeState, PeerAddress, encode_into};
+use coppicedb_protocol::{ClusterMap, MonotonicTime, NodeId, NodeRecord, NodeState, PeerAddress, encode_into};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -145,6 +145,8 @@ pub struct Network {
     batching: Batching,
     counters: PeerCounters,
     backlogged_addresses: Vec<PeerAddress>,
+    /// By process address, the queueing delays that are far above the median.
+    slow_links: FxHashMap<PeerAddress, Duration>,
     /// The sender and the relay of the frame whose messages are being handled, if the sender is a member.
     current_origin: Option<(NodeId, Option<Detour>)>,
     /// The peers whose [`crate::NetworkEvent::PeerStopped`] has yet to be polled.
@@ -185,6 +187,7 @@ impl Network {
             links: Links::new(node_id, incarnation),
             counters: PeerCounters::default(),
             backlogged_addresses: Vec::new(),
+            slow_links: FxHashMap::default(),
             peers: FxHashMap::default(),
             node_ids_by_address: FxHashMap::default(),
             pending_node_ids: Vec::new(),
@@ -240,6 +243,25 @@ impl Network {
     pub(crate) fn observe_trunks(&mut self, has_trunks: bool, frame_count: u64) {
         self.batching.has_trunks = has_trunks;
         self.counters.trunk_frame_count += frame_count;
+    }
+
+    /// Returns whether the frames of this shard take trunks, where one more frame rarely costs a packet.
+    pub fn has_trunks(&self) -> bool {
+        self.batching.has_trunks
+    }
+
+    /// Replaces the process addresses and queueing delays of the slow links.
+    pub(crate) fn set_slow_links<'a>(&mut self, links: impl Iterator<Item = (&'a PeerAddress, Duration)>) {
+        self.slow_links.clear();
+        self.slow_links.extend(links.map(|(address, delay)| (address.clone(), delay)));
+    }
+
+    /// Returns the queueing delay of the frames from the process of `node` if it is far above the median, or else zero.
+    pub fn get_slow_link_delay(&self, node: &NodeRecord) -> Duration {
+        if self.slow_links.is_empty() {
+            return Duration::ZERO;
+        }
+        self.slow_links.get(node.get_process_address()).copied().unwrap_or_default()
     }
 
     /// Returns the counters.

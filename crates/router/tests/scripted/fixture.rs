@@ -40,6 +40,7 @@ pub struct RecordingTransport {
     /// The node of each flush, with the number of unanswered requests at that time.
     pub flushes: Vec<(NodeId, usize)>,
     pub lacks_clock_readings: bool,
+    pub slow_link_delays: std::collections::BTreeMap<NodeId, Duration>,
 }
 
 impl Transport for RecordingTransport {
@@ -83,6 +84,10 @@ impl Transport for RecordingTransport {
     }
 
     fn report_timeout(&mut self, _: NodeId) {}
+
+    fn get_slow_link_delay(&self, node: &NodeRecord) -> Duration {
+        self.slow_link_delays.get(&node.id).copied().unwrap_or_default()
+    }
 
     fn get_local_leader(&self, _: GroupId) -> Option<NodeId> {
         None

@@ -181,6 +181,15 @@ fn test_read_passes_a_healthy_follower_preferably_in_the_same_process() {
 }
 
 #[test]
+fn test_read_avoids_the_follower_with_the_slower_link() {
+    let mut fixture = create_distant_gateway();
+    for (slow_id, delay_ms, expected_id) in [(2, 10, 3), (3, 20, 2)] {
+        fixture.transport.slow_link_delays.insert(NodeId(slow_id), std::time::Duration::from_millis(delay_ms));
+        assert_eq!(read_and_get_follower(&mut fixture), Some(NodeId(expected_id)));
+    }
+}
+
+#[test]
 fn test_read_goes_straight_to_the_leader_if_its_follower_is_silent_or_disconnects() {
     for is_silent in [false, true] {
         let mut fixture = create_distant_gateway();
