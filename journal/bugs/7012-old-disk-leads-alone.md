@@ -41,7 +41,7 @@ although three running nodes had that proof. They took the node for an old disk 
 Now a node rejoins when a known member asks for a stamp that it lacks, and it refuses `trust-disk` until that ends. A node also repeats its question when a lost connection to the same process returns, before it sends any reply.
 A stamp of a run before the latest rejoin causes none, so a peer that returns long after an ordinary repair stops nothing. The cost is two small messages for each reconnection, and nothing on the path of a request.
 
-`test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp` failed before. It restores the disk and the marker, with a new and with the same incarnation. No real virtual machine was restored.
+`test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp` failed before. It restores the disk and the marker, with a new and with the same incarnation. With the same one, a leader of another of its groups often makes it rejoin anyway; the fourth seed needs the repeated question. No real virtual machine was restored.
 
 **A failed attempt at the rest.** In a cluster of three whose leader is down, no running node has seen the later state. A variant that trusted no restart marker made the expected-failure test of that case pass.
 But it makes every crash of a process beside a down peer an outage until an operator acts, and a real restore does not even restart the process. To cover that, every paused node would have to wait for its down peer too.

@@ -544,8 +544,8 @@ fn test_named_rollback_of_a_brief_run_notices_an_omitted_node() {
 /// The third voter has missed the later value, and the leader is down. Only nodes outside the group have a proof.
 #[test]
 fn test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later_stamp() {
-    for keeps_incarnation in [false, true] {
-        let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+    for (cluster_seed, keeps_incarnation) in (1..=6).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, cluster_seed);
         let has_replica = |node: &Node| node.get_replica_host().has_replica(tables[0].0.root_group_id);
         let indexes = Vec::from_iter(cluster.iterate_nodes().filter(|(_, node)| has_replica(node)).map(|(id, _)| id));
         let [current_index, restored_index, lagging_index] = indexes[..] else { panic!("indexes={indexes:?}") };
@@ -561,7 +561,7 @@ fn test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later
         cluster.start_node(lagging_index);
         cluster.advance_time(10 * SECOND);
         let old_count = count_tables_with_value(&mut cluster, &tables[..1], restored_index, 0);
-        assert_eq!(old_count, 0, "keeps_incarnation={keeps_incarnation}");
+        assert_eq!(old_count, 0, "cluster_seed={cluster_seed}, keeps_incarnation={keeps_incarnation}");
 
         cluster.start_node(current_index);
         cluster.advance_time(10 * SECOND);
