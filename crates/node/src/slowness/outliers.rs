@@ -31,7 +31,7 @@ const MIN_HOT_MARGIN: Duration = Duration::from_millis(50);
 const COLD_PREFETCH_RATE: f64 = 1_000.0;
 const COLD_READ_MARGIN: Duration = Duration::from_millis(250);
 /// The least round trip of a window shows a queue on a link, and is hardly longer for noisy or busy threads. Its margin
-/// is this duration, and at least `STANDING_TURN_COUNT` mean turns.
+/// is this duration, and at least `STANDING_TURN_COUNT` mean turns or waits for the thread.
 const STANDING_MARGIN: Duration = Duration::from_millis(20);
 const STANDING_TURN_COUNT: u32 = 4;
 /// The margin for a round trip is at least this multiple of the queue on the median link. While all links are loaded, a
@@ -149,7 +149,9 @@ impl Baseline {
                 compare(delay.sustained, reference.max(median.occasional)).max(compare(delay.persistent, reference));
             Outlier { cause, severity }
         });
-        let turn_margin = turn_duration.tail.max(self.turn_duration) * STANDING_TURN_COUNT;
+        // If the timers of a second are each late by a time, the square of their norm is that time.
+        let thread_delay = timer_lateness.tail.mul_f64(timer_lateness.tail.as_secs_f64().min(1.0));
+        let turn_margin = turn_duration.tail.max(self.turn_duration).max(thread_delay) * STANDING_TURN_COUNT;
         let standing_margin = if is_exempt { queueing_delay } else { STANDING_MARGIN.max(turn_margin) };
         let standing_limit = self.least_round_trip * OUTLIER_FACTOR + standing_margin.max(link_margin);
         let standing_queue = Outlier {

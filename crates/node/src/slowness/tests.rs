@@ -202,6 +202,8 @@ fn test_only_a_far_slower_node_is_degraded_beside_many_cold_reads() {
 fn test_standing_queue_degrades_a_node_sooner_and_beside_many_cold_reads() {
     let saturated = Hardware { send_delay_ms: 60, ..HEALTHY };
     assert_eq!(count_degraded_beside_cold_reads([6_000; 3], saturated), 1);
+    let busy = Hardware { lateness_ms: 25, late_timer_count: 40, ..saturated };
+    assert_eq!(count_degraded_beside_cold_reads([6_000; 3], busy), 0);
     assert_eq!(Mesh::new(5).run_windows(4, &[saturated]), [(0, Degradation::Network)]);
     let mut mesh = Mesh::new(5);
     for _ in 0..5 {
