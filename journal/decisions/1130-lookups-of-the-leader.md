@@ -59,7 +59,8 @@ The guess was that small entries leave the maps cold, and that batches would hal
 ## What stands in the way
 
 At the peak, the leaders and the replicas have 19% of the samples, and no function of theirs has 1%. The largest part is the record indexes, with 1.6 to 2.1% once each log has its 20 segments.
-One filter for four segments should save about 0.7%, and was not built.
+Merging the filters of four segments was expected to save 0.7%. It was built, and removed again. In two alternating pairs, 9 s after a restart, the probes fell from 1.31% and 1.18% to 0.87% and 1.01%,
+but the indexes as a whole took 1.72% and 1.84% against 1.82% and 1.67%. The nodes had also read 24,000 and 275,000 pages against 14,000 and 16,000. It was not measured long after a restart.
 
 A transaction with a token leaves three replay records and the token, all with the leader of its ledger key. After 20 minutes the indexes took 32 MB on one node and 16 MB on each other one, probably for that reason,
 and its item cache had 18 MB against their 34. The record of a requested token is read only until the commit, and could move into the ledger intent under a new format.
