@@ -48,3 +48,14 @@ Even 24 checkpoint tables and 14 deltas save only a fifth of the merges, or abou
 - **A merge read the first 256 KiB of all its inputs at once,** which queued 3 to 6 MB before the log, about nine times a second. It now keeps one step queued. In one run of 40 s that switched every 2 s,
   the p99 of the log's batches was 1.32 ms in place of 1.49. The gaps stayed at 2.0 a second, and the share of the time in batches of over 5 ms was higher, 1.1% against 0.3%, from about five stalls.
 - **Spares may hold eight write buffers.** With `--memory 4GB`, each node discarded over 500 MB after a merge of checkpoint tables, and its next checkpoints allocated as much again. The gain was not measured.
+- **They may always hold 1 GiB.** At 512 MiB, the three nodes discarded up to 220 MB/s while their merges appended 60 MB/s to new files. A run of 64 s with 1 GiB discarded no spare. It costs up to 512 MiB more of the disk for a shard that logs over 4 MB/s.
+- **A checkpoint began with a burst.** Its rate grows 16-fold as the active buffer fills, and the last tick before it had seen that buffer nearly full. Until the next tick, it therefore wrote at the disk's speed, and some checkpoints ended in 80 ms in place of 350.
+  The backlog now counts only while a checkpoint runs. One run at 3,900 item writes/s for each core switched every 2 s, for 20 s of each setting:
+
+  | | Geometric mean of the seconds' p99, ms | Their median |
+  | --- | --- | --- |
+  | Before | 9.9 | 9.2 |
+  | Without the burst | 9.9 | 8.2 |
+  | That, at 1.6 times the log's rate; not kept | 10.4 | 10.2 |
+
+  That is within the noise. The change stays because the burst was never intended, and grows with the write buffer.

@@ -219,7 +219,7 @@ pub struct WriteLoad {
     pub client_prefetch_count: u64,
     /// Whether those prefetches queue for the disk or for a CPU.
     pub are_reads_queueing: bool,
-    /// Grows from 0 when a checkpoint begins to 1 when the next one is due.
+    /// Grows from 0 when a checkpoint begins to 1 when the next one is due. It is 0 while none runs or is awaited.
     pub checkpoint_backlog: f64,
 }
 

@@ -31,8 +31,8 @@ use crate::{DiskBudget, TableIo};
 const TRIM_INTERVAL: Duration = Duration::from_millis(100);
 /// Spare files hold at most the log's writes of this long, so an idle node has none.
 const SPARE_SECONDS: f64 = 120.0;
-/// They also hold at most the inputs of two merges of slices, or those of one merge of checkpoint tables if that is more.
-const SLICE_MERGE_SPARE_BYTES: u64 = 512 << 20;
+/// They also hold at most the inputs of a few merges of slices, or those of one merge of checkpoint tables if that is more.
+const SLICE_MERGE_SPARE_BYTES: u64 = 1 << 30;
 const SPARE_CHECKPOINT_COUNT: u64 = 8;
 /// Spare files take at most this fraction of the free space above the reserve.
 const FREE_SPACE_DIVISOR: u64 = 4;
@@ -61,7 +61,7 @@ pub(crate) struct TableFiles {
     /// The free space below which the disk counts as full.
     pub reserved_bytes: u64,
     spares: SpareFiles,
-    /// Whether the free space sufficed for the spare files of two merges at the last check.
+    /// Whether the free space sufficed for half of [`SLICE_MERGE_SPARE_BYTES`] at the last check.
     has_ample_space: AtomicBool,
     directory: fs::File,
 }
@@ -126,7 +126,7 @@ impl TableFiles {
         let total_bytes = usage.free_bytes + self.spares.sum_bytes();
         self.spares.release_space(total_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR)?;
         let available_bytes = usage.free_bytes.saturating_sub(2 * reserved_disk_bytes) / FREE_SPACE_DIVISOR;
-        self.has_ample_space.store(available_bytes >= max_bytes.min(SLICE_MERGE_SPARE_BYTES), Ordering::Relaxed);
+        self.has_ample_space.store(available_bytes >= max_bytes.min(SLICE_MERGE_SPARE_BYTES / 2), Ordering::Relaxed);
         let useful_bytes = (self.pacing.get_sustained_rate() * SPARE_SECONDS) as u64;
         self.spares.remove_surplus_file(useful_bytes.min(available_bytes).min(max_bytes), &self.pacing)
     }
@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn test_spares_of_a_large_write_buffer_hold_the_inputs_of_a_merge_of_checkpoint_tables() {
-        for (budget_bytes, expected_bytes) in [(128 << 20, 512 << 20), (4 << 30, 2 << 30)] {
+        for (budget_bytes, expected_bytes) in [(128 << 20, 1 << 30), (4 << 30, 2 << 30)] {
             assert_eq!(compute_max_spare_bytes(&StorageConfig::from_memory_budget(budget_bytes)), expected_bytes);
         }
     }

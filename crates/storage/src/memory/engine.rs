@@ -12,7 +12,7 @@ use super::copy::{MemoryExport, MemoryImport};
 use super::damage::DamageReports;
 use crate::{
     DamageId, DamagedRange, Engine, EngineImport, EngineReader, EngineStatus, Export, ScanStep, SpaceId, StorageError,
-    Visitor, WriteBuffer,
+    Visitor, WriteBuffer, WriteLoad,
 };
 
 type EngineKey = (SpaceId, Key);
@@ -207,6 +207,10 @@ impl Engine for MemoryDisk {
 
     fn discard_damaged_range(&self, id: DamageId) {
         Arc::make_mut(&mut self.0.lock().image.engine).damaged_ranges.retain(|damage| damage.id != id);
+    }
+
+    fn report_load(&self, load: WriteLoad) {
+        self.0.lock().reported_load = load;
     }
 
     fn get_status(&self) -> Result<EngineStatus, StorageError> {

@@ -20,7 +20,7 @@ use file_system::MemoryFile;
 use parking_lot::Mutex;
 use spill_directory::MemorySpillFile;
 
-use crate::{BackgroundStatistics, Disk, MarkerStore};
+use crate::{BackgroundStatistics, Disk, MarkerStore, WriteLoad};
 
 /// The persistent contents of a [`MemoryDisk`] at one moment. Shares its data with the disk.
 #[derive(Clone, Default)]
@@ -43,6 +43,7 @@ struct DiskState {
     imported_bytes: u64,
     /// The current and the full size of the reserve.
     reserve_bytes: (u64, u64),
+    reported_load: WriteLoad,
     is_cold: bool,
     is_backlogged: bool,
     is_near_backlog: bool,
@@ -90,6 +91,7 @@ impl MemoryDisk {
             replaced_store_bytes: 0,
             imported_bytes: 0,
             reserve_bytes: (0, 0),
+            reported_load: WriteLoad::default(),
             is_cold: false,
             is_backlogged: false,
             is_near_backlog: false,
@@ -156,6 +158,11 @@ impl MemoryDisk {
     /// Sets the size of the volume. Writes that would exceed it fail.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Returns the argument of the last [`crate::Engine::report_load`].
+    pub fn get_reported_load(&self) -> WriteLoad {
+        self.0.lock().reported_load
     }
 
     /// Sets whether the engine reports that its reads wait for the disk. The owner must then run the prefetch jobs.

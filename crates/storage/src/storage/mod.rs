@@ -264,7 +264,9 @@ impl Storage {
         self.maintenance.handle_tick();
         let buffer_backlog = self.layers.active.get_size_bytes() as f64 / self.config.write_buffer_bytes as f64;
         let log_backlog = self.checkpointer.get_backlog().log_bytes as f64 / self.config.checkpoint_log_bytes as f64;
-        let checkpoint_backlog = buffer_backlog.max(log_backlog).max(self.checkpointer.take_awaited_flag().into());
+        // Without a running checkpoint, the full buffer would make the next one start with a burst until the next tick.
+        let running_backlog = if self.checkpointer.is_running() { buffer_backlog.max(log_backlog) } else { 0.0 };
+        let checkpoint_backlog = running_backlog.max(self.checkpointer.take_awaited_flag().into());
         self.engine.report_load(WriteLoad {
             log_bytes: self.log_writer.get_progress().written_bytes,
             client_prefetch_count: self.prefetches.tagged_job_count,

@@ -2,6 +2,7 @@
 
 mod cache_capacity;
 mod cached_scans;
+mod checkpoint_pacing;
 mod crashes;
 mod faults;
 mod format_version;
