@@ -39,6 +39,9 @@ Each figure is 5 or 6 s of `hot-item --stream keys-only --players 1500 --concurr
 
 The last two builds did not alternate with each other, so the cost of the threshold is uncertain. In a run of 36 s with three kills and three pauses, no call failed, and the verification found every update once.
 
+With a round trip of 2 ms and 256 clients, one run of `hot_item.py --stream keys-only` made 1,759 commits/s, and 1,675 with skewed clocks. `--variant mixed` made 1,854 and 2,782. All four were verified.
+The entry of bug 602 has 147 for a development build on other cores, and 16,468 before its fix, so most of that loss remains between machines.
+
 ## Cost
 
 A delegated attempt cannot be revoked. If the hot item's group loses its quorum, the other items of the attempts in its queue stay locked until it is back, which widens [bug 20](../bugs/7020-dead-group-blocks-others.md).
