@@ -28,6 +28,13 @@ A tenth less latency at a given rate is worth about 3% of that loop's rate.
 | At most 32 or 16 inputs in a turn, with 192 clients | -8; -25 | | No |
 | At least 300 us between the starts of two turns | 0 | 0; -7 (error 5) | No |
 
+## Result
+
+With [entry 1111](1111-keeping-work-off-the-cpu-of-a-shard.md), and on a later commit, the earlier behaviour served 5.4% less in the closed loop (error 0.6). At 3,800 item writes/s for each core,
+its write p50 was 14% higher and its p99 16% (errors 2 and 3). The rate of a lone client differed by 0.1% (error 1.6), and that of eight was 1.6% higher before (error 1.7).
+
+The simulator divides turns in this way only in seeds of their own. When all seeds did, no invariant failed, but the 15 seeds with five voters no longer destroyed a machine, which their test requires.
+
 ## Wrong guesses
 
 - That shorter turns would pipeline a burst. A turn has a fixed cost of about 90 us, so any limit on its size lowers the rate.

@@ -22,3 +22,22 @@ Under `SCHED_IDLE` about three threads of each node waited for a CPU at any time
 ## Decision
 
 Those threads use the reserved CPUs only while their shard's load is light. The threads of point reads keep both CPUs: without direct I/O they do all cold reads, and entry 112 saw them starve the merges on one.
+
+## Cost
+
+A workload of only cold ranges could miss the second CPU. One verification of the whole table took 79 s with the change and 66 s without, in a single pair. When one verification switched between both
+25 times, the nodes read 749 and 754 MB/s (errors 45).
+
+## Moving the shard's system calls to the other CPU
+
+The submission and collection of cold point reads take a sixth of a busy shard's time, and the other CPU is idle for a fifth of its own. None of these was kept.
+
+| Option | Rate, % | Write p99, % |
+| --- | --- | --- |
+| The API thread runs all those reads | +1.3; -7 after HTTP had become cheaper | +7; +20 |
+| It runs only a turn's batch of at least 4; 8; 16 reads | -2; 0; +1 | +12; +1; -5 |
+| The same with 400 clients | -5.5; -3; -0.5 | +11; +10; +5 |
+| The prefetch threads run a batch of at least 8 | -4 | +12 |
+| The API thread wakes the log thread, which saves the shard an interrupt | +0.9, +2.1, +0.9, +1.2, +0.4, +0.9 | -1, 0, +2, -4, -2, +2 |
+
+The first rows took less from the shard than they added to the API thread, which then waited longer for its CPU. The last saved 1.4% of the CPU, but not the latency of writes, and made the log depend on a third thread.

@@ -32,6 +32,6 @@ mod world;
 pub use campaign::{CampaignReport, run_campaign};
 pub use scale::{ScaleOptions, run_scale};
 pub use simulation::{
-    Counters, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_OMITTED_NODE_SEED,
-    FIRST_UPGRADE_SEED, SeedReport, run_seed,
+    Counters, FIRST_EARLY_INPUT_SEED, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED,
+    FIRST_OMITTED_NODE_SEED, FIRST_UPGRADE_SEED, SeedReport, run_seed,
 };

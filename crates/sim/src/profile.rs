@@ -67,6 +67,8 @@ pub(crate) struct Profile {
     pub disk_latency: Duration,
     /// The most time that a node collects inputs before a turn, and by which a timer is late.
     pub turn_delay: Duration,
+    /// A turn processes its first frames before it receives its other inputs.
+    pub has_early_inputs: bool,
     /// Wall clocks differ and jump at each start, and monotonic clocks drift.
     pub has_clock_skew: bool,
     /// The number of tasks that split and migrate random leaves.
@@ -106,6 +108,7 @@ impl Profile {
             network_latency: choose_duration(rng, 0.05..4.0),
             disk_latency: choose_duration(rng, 0.1..8.0),
             turn_delay: choose_duration(rng, 0.01..1.0),
+            has_early_inputs: false,
             has_clock_skew: rng.bool(),
             operator_count: 1 << rng.u32(..4),
             retry_percent: rng.u8(..30),

@@ -36,6 +36,8 @@ pub struct SeedReport {
     pub counters: Counters,
 }
 
+/// From this seed on, the turns of the ordinary scenario have two parts, as those of the production runtime do.
+pub const FIRST_EARLY_INPUT_SEED: u64 = 500_000_000;
 /// From this seed on, old copies of disks give the cluster a second history.
 pub const FIRST_OLD_COPY_SEED: u64 = 1_000_000_000;
 /// From this seed on, a rollback of all disks leaves out one machine.
@@ -70,7 +72,8 @@ pub fn run_seed(seed: u64) -> SeedReport {
     if seed >= FIRST_OLD_COPY_SEED {
         return run_old_copy_simulation(rng);
     }
-    run_simulation(Profile::generate(&mut rng), rng, run_scenario)
+    let profile = Profile { has_early_inputs: seed >= FIRST_EARLY_INPUT_SEED, ..Profile::generate(&mut rng) };
+    run_simulation(profile, rng, run_scenario)
 }
 
 /// Runs `scenario` and the checks that it starts.

@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 
 use coppicedb_sim::{
-    CampaignReport, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED, FIRST_OMITTED_NODE_SEED,
-    FIRST_UPGRADE_SEED, run_campaign, run_seed,
+    CampaignReport, FIRST_EARLY_INPUT_SEED, FIRST_FIVE_VOTER_SEED, FIRST_LOST_GROUP_SEED, FIRST_OLD_COPY_SEED,
+    FIRST_OMITTED_NODE_SEED, FIRST_UPGRADE_SEED, run_campaign, run_seed,
 };
 
 #[global_allocator]
@@ -14,6 +14,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS_PER_CORE: u64 = 200;
 /// Every machine with ten or more cores runs the same seeds, and so reaches the same result.
 const MAX_SEED_COUNT: u64 = 2_000;
+const EARLY_INPUT_SEED_COUNT: u64 = 30;
 const OLD_COPY_SEED_COUNT: u64 = 60;
 const OMITTED_NODE_SEED_COUNT: u64 = 30;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
@@ -126,6 +127,12 @@ fn test_five_voter_seeds_pass() {
     for name in ["map version with five voters", "machine destroyed", "write lost by a recovery"] {
         assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
     }
+}
+
+#[test]
+fn test_early_input_seeds_pass() {
+    let report = run_seeds(FIRST_EARLY_INPUT_SEED..FIRST_EARLY_INPUT_SEED + EARLY_INPUT_SEED_COUNT);
+    assert!(report.seed_count > 0);
 }
 
 #[test]

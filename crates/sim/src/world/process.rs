@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coppicedb_controller::{AdminRequest, AdminResult};
-use coppicedb_node::{Node, Output, Shard, ShardMessage};
+use coppicedb_node::{Node, NodeError, Output, Shard, ShardMessage};
 use coppicedb_protocol::{ClientRequest, ClientResult, Limit, MonotonicTime, PeerAddress};
 use coppicedb_storage::{CheckpointJob, CheckpointWorker, LogJob, LogWorker, StorageEvent};
 use futures::channel::oneshot;
@@ -144,8 +144,19 @@ impl ShardThread {
         }
     }
 
-    fn submit_inputs(&mut self, now: Duration, clock: Clock) {
-        for input in std::mem::take(&mut self.inputs) {
+    /// Runs a turn. If it `has_early_inputs`, those are the frames that precede every other input.
+    fn process_inputs(
+        &mut self,
+        now: Duration,
+        clock: Clock,
+        has_early_inputs: bool,
+        output: &mut Output,
+    ) -> Result<(), NodeError> {
+        let early_count = self.inputs.iter().take_while(|input| matches!(input, Input::Frame(..))).count();
+        for (index, input) in std::mem::take(&mut self.inputs).into_iter().enumerate() {
+            if has_early_inputs && index == early_count && early_count > 0 {
+                self.shard.get_node_mut().process_early_inputs(clock.convert_time(now), output)?;
+            }
             self.last_token += 1;
             let node = self.shard.get_node_mut();
             match input {
@@ -170,6 +181,7 @@ impl ShardThread {
         for (_, token) in self.withdrawals.extract_if(.., |(time, _)| *time <= now) {
             self.shard.get_node_mut().withdraw_request(token);
         }
+        self.shard.finish_turn(clock.convert_time(now), output)
     }
 
     fn run_job(&mut self, worker: Worker) -> Option<StorageEvent> {
@@ -338,9 +350,8 @@ impl World {
             tracing::info_span!("node", machine = endpoint.machine, shard = endpoint.shard_index, ?now).entered();
         self.has_wakeup |= thread.inputs.iter().any(|input| matches!(input, Input::Request { .. }));
         machine.usage.begin_turn(&thread.inputs);
-        thread.submit_inputs(now, process.clock);
         let mut output = Output::default();
-        if let Err(error) = thread.shard.finish_turn(process.clock.convert_time(now), &mut output) {
+        if let Err(error) = thread.process_inputs(now, process.clock, self.profile.has_early_inputs, &mut output) {
             return self.handle_fatal_error(endpoint, &error);
         }
         let start = now.max(machine.core_busy_until.get());
