@@ -32,6 +32,14 @@ pub(super) struct Measurements {
     pub prefetch_rate: f64,
 }
 
+impl Measurements {
+    /// Returns the usual wait for the thread. If the timers of a second are each late by a time, that is the square of
+    /// their norm.
+    pub fn estimate_thread_delay(&self) -> Duration {
+        self.timer_lateness.tail.mul_f64(self.timer_lateness.tail.as_secs_f64().min(1.0))
+    }
+}
+
 /// The mean of some durations.
 #[derive(Default)]
 pub(super) struct MeanDuration {

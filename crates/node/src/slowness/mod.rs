@@ -52,6 +52,9 @@ const NODES_PER_RELIEVED_NODE: usize = 4;
 /// groups have left by then, so its clients cause that queue.
 const SATURATION_DELAY: Duration = Duration::from_millis(50);
 const SATURATION_WINDOW_COUNT: u32 = 3;
+/// A node judges itself once all its round trips exceed a window, in this many windows in a row. The end of a pause or a
+/// partition causes one.
+const LONG_QUEUE_WINDOW_COUNT: u32 = 2;
 /// A store that stays behind for longer is no longer reported. Shedding has not helped it, and would stop every load.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
 /// A reported backlog counts for this many report intervals, in case its node has fallen silent.
@@ -114,6 +117,8 @@ pub(crate) struct SlownessMonitor {
     is_sole_outlier: bool,
     /// The consecutive windows that count towards `SATURATION_WINDOW_COUNT`.
     queued_window_count: u32,
+    /// The same for `LONG_QUEUE_WINDOW_COUNT`.
+    long_queue_window_count: u32,
     is_saturated: bool,
 }
 
@@ -138,6 +143,7 @@ impl SlownessMonitor {
             has_spare_nodes: false,
             is_sole_outlier: false,
             queued_window_count: 0,
+            long_queue_window_count: 0,
             is_saturated: false,
         }
     }
@@ -240,7 +246,11 @@ impl SlownessMonitor {
         }
         self.window_started_at = now;
         self.measurements = self.meter.finish_window(now, elapsed);
-        self.check_saturation();
+        // A window without any round trip changes no count, since a long queue can cause it.
+        if let Some((delay, peer_count)) = self.measure_own_queue() {
+            self.check_saturation(delay);
+            self.check_long_queue(delay, peer_count);
+        }
         self.peers.retain(|_, peer| peer.remaining_windows > 0);
         for (node_id, peer) in &mut self.peers {
             peer.remaining_windows -= 1;
@@ -257,16 +267,30 @@ impl SlownessMonitor {
         true
     }
 
-    /// A window without any round trip leaves the count unchanged, since a long queue can cause it.
-    fn check_saturation(&mut self) {
+    /// Returns the least time for which a round trip of this window has queued, and the number of peers with one.
+    fn measure_own_queue(&self) -> Option<(Duration, usize)> {
         let delays =
             self.peers.iter().filter_map(|(id, peer)| Some(peer.least_round_trip? - self.idle_round_trips[id]));
-        match delays.min() {
-            _ if self.degradation.is_none() => self.queued_window_count = 0,
-            Some(delay) if delay < SATURATION_DELAY => self.queued_window_count = 0,
-            Some(_) => self.queued_window_count = self.queued_window_count.saturating_add(1),
-            None => {}
+        Some((delays.clone().min()?, delays.count()))
+    }
+
+    /// Degrades this node without verdicts if those would wait in its queue for longer than a window.
+    fn check_long_queue(&mut self, delay: Duration, peer_count: usize) {
+        let measurements = self.peers.values().map(|peer| &peer.sample.measurements).chain([&self.measurements]);
+        let thread_delay = measurements.map(Measurements::estimate_thread_delay).max().unwrap_or_default();
+        let is_long = delay > self.window_duration + 2 * thread_delay && peer_count >= MIN_VERDICT_COUNT;
+        self.long_queue_window_count = if is_long { self.long_queue_window_count.saturating_add(1) } else { 0 };
+        if self.long_queue_window_count >= LONG_QUEUE_WINDOW_COUNT
+            && (self.has_spare_nodes || self.is_sole_outlier)
+            && !self.is_cap_reached()
+        {
+            self.mark_degraded(Degradation::Network);
         }
+    }
+
+    fn check_saturation(&mut self, delay: Duration) {
+        let is_queued = self.degradation.is_some() && delay >= SATURATION_DELAY;
+        self.queued_window_count = if is_queued { self.queued_window_count.saturating_add(1) } else { 0 };
         if self.queued_window_count >= SATURATION_WINDOW_COUNT
             && (self.has_spare_nodes || self.is_sole_outlier)
             && !self.is_saturated
@@ -332,7 +356,7 @@ impl SlownessMonitor {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
             let required_windows = if self.is_cap_reached() { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
             if self.healthy_windows >= required_windows && self.degradation.take().is_some() {
-                self.is_saturated = false;
+                (self.is_saturated, self.queued_window_count) = (false, 0);
                 tracing::info!("this node is no longer degraded");
             }
         }

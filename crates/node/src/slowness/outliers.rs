@@ -149,8 +149,7 @@ impl Baseline {
                 compare(delay.sustained, reference.max(median.occasional)).max(compare(delay.persistent, reference));
             Outlier { cause, severity }
         });
-        // If the timers of a second are each late by a time, the square of their norm is that time.
-        let thread_delay = timer_lateness.tail.mul_f64(timer_lateness.tail.as_secs_f64().min(1.0));
+        let thread_delay = sample.measurements.estimate_thread_delay();
         let turn_margin = turn_duration.tail.max(self.turn_duration).max(thread_delay) * STANDING_TURN_COUNT;
         let standing_margin = if is_exempt { queueing_delay } else { STANDING_MARGIN.max(turn_margin) };
         let standing_limit = self.least_round_trip * OUTLIER_FACTOR + standing_margin.max(link_margin);

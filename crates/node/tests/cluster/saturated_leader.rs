@@ -125,3 +125,19 @@ fn test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link() {
     let mean_waiting_count = waiting_counts[3_000..].iter().sum::<usize>() / 1_000;
     assert!(mean_waiting_count < CLIENT_COUNT / 2, "mean_waiting_count={mean_waiting_count}");
 }
+
+/// The frames for the leader arrive at a fifth of their rate, and the verdicts of its peers are among them.
+#[test]
+fn test_leader_hands_off_before_the_verdicts_have_passed_its_growing_queue() {
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let slow_index = cluster.find_leader(table.0.root_group_id);
+    for step in 0..500 {
+        cluster.slow_link = Some((slow_index, Duration::from_millis(40) * step));
+        table.submit_put(&mut cluster, (slow_index + 1) % NODE_COUNT, step, step);
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    let leaders = cluster.iterate_nodes().filter(|(_, node)| node.get_replica_host().is_leader(table.0.root_group_id));
+    let leader_indexes: Vec<_> = leaders.map(|(index, _)| index).collect();
+    assert!(leader_indexes.iter().any(|&index| index != slow_index), "leader_indexes={leader_indexes:?}");
+}
