@@ -54,3 +54,9 @@ In the left column the second change restored 20 to 58 MiB within ten seconds of
 
 The resident size still grew by 10 to 20 MiB in a minute, so a long run or an overload can reach the threshold. The indexes of retry records grow at the expense of the item cache, and mimalloc reuses the cache's free pages only for small blocks.
 A purge that chooses the emptiest huge pages needs an arena with a callback, which was not built.
+
+## A trap
+
+The listing called `mi_heap_visit_blocks` beside running threads, which mimalloc forbids: it changes the free lists of their pages. One node with that probe crashed on a corrupted list, which first looked like a fault of the first change.
+A C program with six threads that free each other's blocks gave up its pages a million times without a fault, and crashed within a second once it also listed them. The node's run passed without the probe.
+All runs in the table of results had the probe.

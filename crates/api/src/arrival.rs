@@ -10,12 +10,10 @@
 //!   excludes the time in which flow control held that byte at the sender because this node did not read.
 
 use crate::send_time::SendClock;
-use bytes::BufMut;
-use coppicedb_model::preload_memory;
 use coppicedb_protocol::REQUEST_TIMEOUT;
 use std::net::IpAddr;
 use std::task::{Context, Poll, ready};
-use std::{cell::Cell, future::poll_fn, io, pin::pin, ptr::slice_from_raw_parts, time::Duration};
+use std::{cell::Cell, future::poll_fn, io, pin::pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -27,8 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// A wait for the client counts until this long after the last poll that found the socket empty. Otherwise none of the
 /// waits of an upload would count if its packets were less than [`POLL_INTERVAL`] apart.
 const MAX_UNCONFIRMED_WAIT: Duration = Duration::from_millis(100);
-/// A request without an item fits.
-const PRELOADED_INPUT_BYTES: usize = 768;
+const FIRST_READ_BYTES: usize = crate::connection::UNCOUNTED_BUFFER_BYTES;
 
 /// The time of the latest poll of one thread's event loop.
 pub(crate) struct PollClock {
@@ -207,23 +204,23 @@ impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
         &mut self.clock.send_clock
     }
 
-    async fn read_bytes(&mut self, buffer: &mut impl BufMut) -> (io::Result<usize>, Duration) {
-        let mut has_waited = false;
+    /// Reads once into `input`, which must hold no complete request.
+    ///
+    /// An `input` without capacity gets that of the bytes that were read. A connection therefore holds no buffer while it
+    /// is idle, and all connections of a thread read into the block that its allocator has freed last.
+    pub(crate) async fn read_request_bytes(&mut self, input: &mut Vec<u8>) -> io::Result<usize> {
+        let is_first_read = input.capacity() == 0;
         let poll_input = |context: &mut Context<'_>| {
-            // After a wait, the kernel would not find the buffer in the processor's cache.
-            if std::mem::replace(&mut has_waited, true) {
-                let chunk = buffer.chunk_mut();
-                preload_memory(slice_from_raw_parts(chunk.as_mut_ptr(), chunk.len().min(PRELOADED_INPUT_BYTES)));
+            if is_first_read {
+                input.reserve_exact(FIRST_READ_BYTES);
             }
-            let result = pin!(self.inner.read_buf(buffer)).poll(context);
+            let result = pin!(self.inner.read_buf(input)).poll(context);
+            if is_first_read {
+                input.shrink_to_fit();
+            }
             (result, (self.has_partial_record)(&self.inner))
         };
-        self.clock.measure_wait(poll_input).await
-    }
-
-    /// Reads once into `input`, which must hold no complete request.
-    pub(crate) async fn read_request_bytes(&mut self, input: &mut Vec<u8>) -> io::Result<usize> {
-        let (result, wait_duration) = self.read_bytes(input).await;
+        let (result, wait_duration) = self.clock.measure_wait(poll_input).await;
         self.latest_read = self.clock.unread_input;
         match &mut self.next_request {
             Some(request) => request.received_at += wait_duration,
@@ -238,7 +235,11 @@ impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
     /// then run after [`PollClock::record_polls`].
     pub(crate) fn poll_pipelined_byte(&mut self, context: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
         let mut byte = [0];
-        let size_bytes = ready!(pin!(self.read_bytes(&mut &mut byte[..])).poll(context)).0?;
+        let poll_input = |context: &mut Context<'_>| {
+            let result = pin!(self.inner.read(&mut byte)).poll(context);
+            (result, (self.has_partial_record)(&self.inner))
+        };
+        let size_bytes = ready!(pin!(self.clock.measure_wait(poll_input)).poll(context)).0?;
         self.next_request.get_or_insert(self.clock.unread_input);
         Poll::Ready(Ok((size_bytes > 0).then_some(byte[0])))
     }
@@ -247,5 +248,28 @@ impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
     pub(crate) fn date_request(&mut self, is_followed: bool) -> Arrival {
         let arrival = std::mem::replace(&mut self.next_request, is_followed.then_some(self.latest_read));
         arrival.expect("a complete request has been read")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn test_first_read_keeps_only_the_memory_of_its_bytes() {
+        let poll_clock = PollClock::new();
+        let (mut client_stream, server_stream) = tokio::io::duplex(FIRST_READ_BYTES);
+        let clock = ArrivalClock::new(&poll_clock, ConnectionDates::new(Instant::now()));
+        let mut stream = DatedStream::new(server_stream, clock, |_| false);
+        for size_bytes in [100, 10_000] {
+            let mut input = Vec::new();
+            assert!(stream.read_request_bytes(&mut input).now_or_never().is_none());
+            assert_eq!(input.capacity(), 0);
+            client_stream.write_all(&vec![7; size_bytes]).await.unwrap();
+            assert_eq!(stream.read_request_bytes(&mut input).await.unwrap(), size_bytes);
+            assert_eq!((input.capacity(), input), (size_bytes, vec![7; size_bytes]));
+        }
     }
 }

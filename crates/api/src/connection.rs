@@ -26,8 +26,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 /// Each of a connection's two buffers can keep this size without counting against the memory limit.
 pub(crate) const UNCOUNTED_BUFFER_BYTES: usize = MAX_HEAD_BYTES;
-/// Most requests fit. In an overload, thousands of new connections would otherwise fault in four times the memory.
-const INITIAL_INPUT_BYTES: usize = 4 << 10;
+/// The least capacity for a request that needs several reads. Most of those fit.
+const MIN_GROWN_INPUT_BYTES: usize = 4 << 10;
 /// How long input is discarded before a close. Unread input would reset the connection and lose the error response.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new upload leaves room for this many of its size to finish, and at most half of the memory limit.
@@ -185,7 +185,7 @@ impl<B: Backend> Server<B> {
                 server: self,
                 stream: &mut stream,
                 timer: DeadlineTimer(sleep),
-                input: InputBuffer::Owned(Vec::with_capacity(INITIAL_INPUT_BYTES)),
+                input: InputBuffer::Owned(Vec::new()),
                 response: ResponseBuffer::default(),
             };
             let mut shutdown = pin!(self.wait_for_shutdown());
@@ -317,14 +317,14 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, '_, B, S> {
         let input = self.input.get_bytes_mut();
         input.drain(..request_bytes);
         input.extend(pipelined_byte);
-        input.shrink_to(UNCOUNTED_BUFFER_BYTES);
+        input.shrink_to(if input.is_empty() { 0 } else { UNCOUNTED_BUFFER_BYTES });
     }
 
     /// Makes room for more input. The buffer grows with the bytes that have arrived, not with the declared length.
     fn grow_input(&mut self, size_bytes: usize, reservation: &mut Reservation<'_>) -> ApiResult {
         let input = self.input.get_bytes_mut();
         if input.len() == input.capacity() {
-            let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(input.len() * 4);
+            let capacity = size_bytes.max(UNCOUNTED_BUFFER_BYTES).min(MIN_GROWN_INPUT_BYTES.max(input.len() * 4));
             reservation.grow_for_upload(capacity, size_bytes, self.server.config.max_buffered_bytes)?;
             input.reserve_exact(capacity - input.len());
         }
