@@ -46,6 +46,11 @@ Each row is one run of a closed loop of 128 to 256 clients. The standard error o
 - The single `io_submit` halved the log thread's CPU, but a sync took 0.93 ms instead of 0.65. A kernel thread issues its flush, probably on the CPU of the disk's interrupt, which compilers kept busy. An idle machine can differ ([entry 600](600-the-tail-near-the-peak.md)).
 - The last two rows wrote 9 to 20% less meanwhile, so they postponed work.
 
+## One option that paid, and was not finished
+
+A prototype applied committed entries after the socket writes, and only in every first, fourth or twelfth turn. That gained 1.1, 2.1 and 2.1% of the rate (errors 0.6 to 0.8), and lowered the write p50 and p99 by 2 to 3%.
+Elections, changes of members, snapshots and checkpoints all depend on the applied index, and the prototype was tested with none of them, so it is not in the tree.
+
 ## What stands in the way
 
 - **The disk decides the tail at a moderate rate.** At 2,600 item writes/s for each core, each of the 312 writes over 8 ms overlapped a write or flush of the log of over 1.5 ms, and three quarters also a cold read of over 2 ms. Such stalls usually hit all three nodes at once.
