@@ -36,7 +36,7 @@ These are the latencies of reads on the first set, 24 servers and 40 four-core c
 | The generator's connections | It had 2,048 for 13,000 requests/s, which is 157 ms of them. A few slow groups then delay all its requests. The limit is now 2,048 for each thread. |
 | The tunnel of a slow machine | Pings took 17-30 ms at p50 and 110-140 at p99 on the three slowest loaded servers, against 4-7 and 50 on most. A tunnel's cost follows its packets more than its bytes. |
 | A leader on a slow machine | On the second set, two of 24 servers led 38% of the GetItems over 100 ms. The slowest server led nothing, and cost nothing. |
-| A shard that leads several groups | A shard with one group is half busy. After slow machines had handed off theirs, one machine with turn delays of 110-160 ms held the closed loop at 200,000 item writes/s for 30 s, and it rose to over 400,000 afterwards. |
+| A shard that leads several groups | A shard with one group is half busy. After slow machines had handed off theirs, shards of two machines, with turn delays of 70-160 ms, held the closed loop at 200,000 item writes/s for 30 s, and it rose to over 400,000 afterwards. |
 | Another transaction's intent | It was the longest stage of 17-20% of the slow GetItems. The leader or the network was that of 78-83%. |
 | Credits | 2.3% of the requests waited for one on the first set, and under 0.2% on the others. |
 | Drops, retransmissions and congestion control | The tunnel's interface dropped nothing, and a typical server retransmitted 2 of 9,500 packets a second. BBR was a wrong guess ([entry 1151](1151-write-intervals-for-each-link.md)). |
