@@ -51,9 +51,10 @@ pub trait Backend: 'static {
     /// Returns whether requests wait for this node.
     fn is_overloaded(&self) -> bool;
 
-    /// Returns whether clients that have other endpoints should leave this node. Called for every request.
-    fn is_saturated(&self) -> bool {
-        false
+    /// Returns the time for which a round trip queues on the node's link, if clients that have other endpoints should
+    /// leave it. Called for every request.
+    fn get_saturation_delay(&self) -> Option<std::time::Duration> {
+        None
     }
 
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.

@@ -260,7 +260,9 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, '_, B, S> {
         };
         let Arrival { first_byte_at, received_at } = self.stream.date_request(self.input.len() > request.size_bytes);
 
-        if server.backend.is_saturated() && !server.admit_while_saturated(request, self.stream.read_remote_address()) {
+        if let Some(delay) = server.backend.get_saturation_delay()
+            && !server.admit_while_saturated(request, self.stream.read_remote_address(), delay)
+        {
             return Err(Termination::Close);
         }
 

@@ -266,10 +266,15 @@ impl<B: Backend> Server<B> {
 
     /// Returns whether a saturated node serves `request`. A client on this machine does not load its link.
     #[cold]
-    pub(crate) fn admit_while_saturated(&self, request: &Request<'_>, remote_address: Option<IpAddr>) -> bool {
+    pub(crate) fn admit_while_saturated(
+        &self,
+        request: &Request<'_>,
+        remote_address: Option<IpAddr>,
+        link_delay: Duration,
+    ) -> bool {
         remote_address.filter(|_| self.check_request_head(request).is_ok()).is_none_or(|address| {
             let mut shedder = self.config.shedder.lock().expect("a panic ends the process");
-            shedder.admit_request(request, address, Instant::now())
+            shedder.admit_request(request, address, link_delay, Instant::now())
         })
     }
 

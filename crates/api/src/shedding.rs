@@ -14,6 +14,8 @@ use tokio::time::Instant;
 
 /// A client is judged after each such period. It covers an SDK's first backoff.
 const PERIOD_DURATION: Duration = Duration::from_secs(2);
+/// A probe lasts longer by this many round trips on the saturated link: for the close, a new connection and the retry.
+const PROBE_ROUND_TRIP_COUNT: u32 = 3;
 /// The requests that are shed before a client is known to use other endpoints.
 const PROBE_REQUEST_COUNT: f64 = 8.0;
 /// A client has no other endpoint if this node gets this many of its retries for each shed request.
@@ -58,11 +60,11 @@ impl Client {
         };
     }
 
-    fn admit_first_attempt(&mut self, now: Instant) -> bool {
+    fn admit_first_attempt(&mut self, link_delay: Duration, now: Instant) -> bool {
         match &mut self.phase {
             Phase::Exempt { until } if now < *until => return true,
             Phase::Exempt { .. } => {
-                let period_end = now + PERIOD_DURATION;
+                let period_end = now + PERIOD_DURATION + link_delay * PROBE_ROUND_TRIP_COUNT;
                 self.phase = Phase::Shedding { is_probe: true, period_end, shed_count: 1.0, retry_count: 0.0 };
             }
             Phase::Shedding { is_probe: true, shed_count, .. } if *shed_count >= PROBE_REQUEST_COUNT => return true,
@@ -86,7 +88,13 @@ pub(crate) struct ClientShedder {
 
 impl ClientShedder {
     /// Returns whether the saturated node executes `request`, which has a known key id and comes from `address`.
-    pub fn admit_request(&mut self, request: &Request<'_>, address: IpAddr, now: Instant) -> bool {
+    pub fn admit_request(
+        &mut self,
+        request: &Request<'_>,
+        address: IpAddr,
+        link_delay: Duration,
+        now: Instant,
+    ) -> bool {
         // A proxy has its own choice of nodes, and turns a closed connection into an error.
         if request.is_proxied || !request.is_operation() {
             return true;
@@ -107,6 +115,6 @@ impl ClientShedder {
             *retry_count += f64::from(request.is_declared_retry());
         }
         client.finish_period(now);
-        !announces_first_retry(request) || client.admit_first_attempt(now)
+        !announces_first_retry(request) || client.admit_first_attempt(link_delay, now)
     }
 }

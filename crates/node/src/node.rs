@@ -369,6 +369,11 @@ impl Node {
         self.slowness.is_saturated()
     }
 
+    /// Returns how long even the shortest of the latest round trips to its peers has queued.
+    pub fn get_link_delay(&self) -> Duration {
+        self.slowness.get_own_queue_delay()
+    }
+
     /// Returns the age of the oldest unresolved intent in the groups that the node leads.
     pub fn measure_oldest_intent_age(&self) -> Duration {
         let ages = self.iterate_partition_leaders().map(|(.., leader)| leader.measure_oldest_intent_age(self.now));

@@ -21,7 +21,7 @@ pub struct MemoryBackend {
     pub completions: RefCell<Vec<(Operation, Option<&'static str>)>>,
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
-    pub is_saturated: Cell<bool>,
+    pub saturation_delay: Cell<Option<std::time::Duration>>,
     /// A transaction with a committed token is answered even if it names a deleted table.
     pub checks_token_first: Cell<bool>,
     pub latency: Cell<Duration>,
@@ -239,8 +239,8 @@ impl Backend for MemoryBackend {
         })
     }
 
-    fn is_saturated(&self) -> bool {
-        self.is_saturated.get()
+    fn get_saturation_delay(&self) -> Option<std::time::Duration> {
+        self.saturation_delay.get()
     }
 
     fn is_overloaded(&self) -> bool {

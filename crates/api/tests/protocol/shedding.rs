@@ -17,7 +17,7 @@ const CALL_INTERVAL: Duration = Duration::from_millis(50);
 
 async fn start_saturated_server() -> Fixture {
     let fixture = Fixture::start_with_table().await;
-    fixture.is_saturated.set(true);
+    fixture.saturation_delay.set(Some(Duration::ZERO));
     fixture
 }
 
@@ -61,7 +61,7 @@ fn test_client_whose_retries_go_elsewhere_is_shed_until_the_node_recovers() {
             let fixture = start_saturated_server().await;
             assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 2, return_interval).await, 8);
             assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 20, return_interval).await, 400);
-            fixture.is_saturated.set(false);
+            fixture.saturation_delay.set(None);
             assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 2, return_interval).await, 0);
         }
     });
@@ -74,6 +74,19 @@ fn test_client_without_another_endpoint_is_probed_ever_more_rarely() {
         assert_eq!(count_shed_calls(&fixture, OTHER_REMOTE_CLIENT, 3, usize::MAX).await, 28);
         // The probes begin after 0, 12, 34 and 76 s.
         assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 100, 1).await, 4 * 8);
+    });
+}
+
+#[test]
+fn test_probe_waits_for_retries_that_pass_a_long_queue() {
+    run_test(async {
+        let fixture = start_saturated_server().await;
+        fixture.saturation_delay.set(Some(Duration::from_secs(2)));
+        assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 6, usize::MAX).await, 8);
+        for index in 0..8 {
+            assert!(send_put(&fixture, REMOTE_CLIENT, &format_sdk_headers(&format!("call-{index}"), 2)).await);
+        }
+        assert_eq!(count_shed_calls(&fixture, REMOTE_CLIENT, 6, usize::MAX).await, 0);
     });
 }
 

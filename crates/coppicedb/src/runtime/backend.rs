@@ -140,8 +140,8 @@ impl Backend for NodeBackend {
         self.get_shard().is_overloaded()
     }
 
-    fn is_saturated(&self) -> bool {
-        (0..self.shared.get_active_shard_count()).any(|index| self.shared.get_shard(index).is_saturated())
+    fn get_saturation_delay(&self) -> Option<Duration> {
+        (0..self.shared.get_active_shard_count()).find_map(|index| self.shared.get_shard(index).get_saturation_delay())
     }
 
     fn should_release_connection(&self) -> bool {

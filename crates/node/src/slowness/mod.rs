@@ -120,6 +120,8 @@ pub(crate) struct SlownessMonitor {
     /// The same for `LONG_QUEUE_WINDOW_COUNT`.
     long_queue_window_count: u32,
     is_saturated: bool,
+    /// Of the latest window with a round trip.
+    own_queue_delay: Duration,
 }
 
 impl SlownessMonitor {
@@ -145,6 +147,7 @@ impl SlownessMonitor {
             queued_window_count: 0,
             long_queue_window_count: 0,
             is_saturated: false,
+            own_queue_delay: Duration::ZERO,
         }
     }
 
@@ -161,6 +164,10 @@ impl SlownessMonitor {
     /// clients has no queue.
     pub fn is_saturated(&self) -> bool {
         self.is_saturated
+    }
+
+    pub fn get_own_queue_delay(&self) -> Duration {
+        self.own_queue_delay
     }
 
     /// Counts the degraded data nodes of `map`, with all those of the process `process_id`.
@@ -248,6 +255,7 @@ impl SlownessMonitor {
         self.measurements = self.meter.finish_window(now, elapsed);
         // A window without any round trip changes no count, since a long queue can cause it.
         if let Some((delay, peer_count)) = self.measure_own_queue() {
+            self.own_queue_delay = delay;
             self.check_saturation(delay);
             self.check_long_queue(delay, peer_count);
         }

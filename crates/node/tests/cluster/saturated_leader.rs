@@ -80,20 +80,6 @@ fn test_leadership_does_not_keep_returning_to_a_node_with_a_long_reply_queue() {
     assert!(change_count <= MAX_LEADER_CHANGE_COUNT, "change_count={change_count}, successors={successors:?}");
 }
 
-/// The successor's acknowledgment would arrive after the timeout of the transfer.
-#[test]
-fn test_leader_hands_off_although_its_round_trip_exceeds_the_timeout_of_a_transfer() {
-    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
-    let table = Table::create_table(&mut cluster);
-    let slow_index = cluster.find_leader(table.0.root_group_id);
-    cluster.slow_link = Some((slow_index, Duration::from_millis(700)));
-    for value in 0..1_000 {
-        table.submit_put(&mut cluster, (slow_index + 1) % NODE_COUNT, value, value);
-        cluster.advance_time(Duration::from_millis(10));
-    }
-    assert_ne!(cluster.find_leader(table.0.root_group_id), slow_index, "the slow node still leads");
-}
-
 /// The slow node gives up its groups, but every fifth request would still have to cross its link. The API sheds the
 /// requests that reach a saturated node, and their retries go to the next one.
 #[test]
@@ -126,7 +112,8 @@ fn test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link() {
     assert!(mean_waiting_count < CLIENT_COUNT / 2, "mean_waiting_count={mean_waiting_count}");
 }
 
-/// The frames for the leader arrive at a fifth of their rate, and the verdicts of its peers are among them.
+/// The frames for the leader arrive at a fifth of their rate, and the verdicts of its peers are among them. So is its
+/// successor's acknowledgment, which would arrive after the timeout of the transfer.
 #[test]
 fn test_leader_hands_off_before_the_verdicts_have_passed_its_growing_queue() {
     let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
