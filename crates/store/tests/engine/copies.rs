@@ -4,8 +4,8 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
-use coppicedb_storage::{Engine, Export, ImportError, SpaceId, StorageError};
-use coppicedb_store::directory::FileName;
+use coppicedb_storage::{AlignedBuffer, BLOCK_BYTES, Engine, Export, ImportError, SpaceId, StorageError};
+use coppicedb_store::directory::{Directory, FileName, IoPurpose, ReadRequest};
 
 use crate::harness::{Model, TestStore, open_engine, read_contents};
 
@@ -60,6 +60,38 @@ fn test_copy_equals_the_store_at_its_export_and_frees_the_replaced_files() {
             assert_eq!(store.scrub_files(), [], "seed={seed}");
             assert!(!store.disk.scrub_engine(), "seed={seed}");
         }
+    }
+}
+
+/// Gives each table file and key file an unused end that holds stale frames, as a reused file can have.
+fn extend_files(directory: &dyn Directory) {
+    for name in directory.list_files().unwrap().into_iter().filter(|name| !matches!(name, FileName::Manifest(_))) {
+        let file = directory.open_file(name).unwrap();
+        let mut buffer = AlignedBuffer::default();
+        let blocks = buffer.get_blocks((file.get_size_bytes() as usize).next_multiple_of(BLOCK_BYTES));
+        let mut requests = [ReadRequest::new(&*file, 0, blocks)];
+        directory.read_batch(&mut requests, IoPurpose::Request);
+        let [ReadRequest { buffer, result, .. }] = requests;
+        directory.overwrite_file(name, &buffer[..result.unwrap()].repeat(2)).unwrap();
+    }
+}
+
+#[test]
+fn test_files_with_unused_ends_are_read_verified_copied_and_merged() {
+    for seed in 0..10 {
+        let mut source = TestStore::create_aged(seed).open_copy(|directory| extend_files(directory));
+        assert_eq!(read_contents(&*source.engine).as_ref(), Ok(&source.model), "seed={seed}");
+        assert_eq!(source.scrub_files(), [], "seed={seed}");
+        assert!(!source.disk.scrub_engine(), "seed={seed}");
+        let mut target = TestStore::new(seed + 100);
+        target.model = build_imported_model(&source);
+        copy_store(&export_store(&source).unwrap(), &target, 100).unwrap();
+        target.check_contents();
+        for _ in 0..15 {
+            source.write_random_checkpoint();
+            source.finish_background_work();
+        }
+        assert_eq!(read_contents(&*source.engine).as_ref(), Ok(&source.model), "seed={seed}");
     }
 }
 
