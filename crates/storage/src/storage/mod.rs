@@ -240,7 +240,7 @@ impl Storage {
                     self.maintenance.get_released_buffers().lock().push(mem::take(&mut self.layers.frozen));
                     self.log_writer.record_checkpoint(&checkpoint);
                     self.counters.checkpoint_count += 1;
-                    self.prefetches.absent_keys.clear();
+                    self.prefetches.record_checkpoint(self.counters.checkpoint_count);
                     self.layers.copies = Default::default();
                 }
                 self.refresh_status();

@@ -1,12 +1,13 @@
 //! Reads from the engine on other threads before a caller needs the data, while the engine's reads wait for the disk.
 //!
 //! Invariant: a prefetch changes only how long a later read takes. Its result is kept only if no checkpoint has
-//! finished since the job was created, and only below the write buffers, so no write has replaced it. Otherwise it is
-//! repeated, but only once, since the queue of jobs can be longer than the time between checkpoints.
+//! finished since the job began to read, and only below the write buffers, so no write has replaced it. Otherwise it is
+//! repeated, but only once, since a read can take longer than the time between checkpoints.
 //! A failed prefetch keeps nothing, and the later read meets the error again.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange};
@@ -74,7 +75,10 @@ pub struct PrefetchJob {
     target: Target,
     /// `None` for a window.
     tag: Option<PrefetchTag>,
+    /// The engine had at least this many checkpoints when the job began to read.
     checkpoint_count: u64,
+    /// See [`Prefetches::shared_checkpoint_count`].
+    shared_checkpoint_count: Arc<AtomicU64>,
     max_step_work: usize,
     is_repeated: bool,
 }
@@ -115,6 +119,8 @@ impl PrefetchJob {
 
     /// Like [`Self::run`] for all `jobs` of one storage. Their point reads wait for the disk together.
     pub fn run_batch(jobs: &mut Vec<Self>) -> impl Iterator<Item = StorageEvent> {
+        // Under overload, a job waits for a thread for much of the time between two checkpoints.
+        jobs.iter_mut().for_each(|job| job.checkpoint_count = job.shared_checkpoint_count.load(Ordering::Acquire));
         let mut keys = Vec::new();
         for job in &*jobs {
             if let Target::Values(entries, _) = &job.target {
@@ -210,7 +216,9 @@ pub(super) struct Prefetches {
     finished_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
-    pub absent_keys: FxHashSet<(SpaceId, Key)>,
+    absent_keys: FxHashSet<(SpaceId, Key)>,
+    /// The number of finished checkpoints, for the threads that run the jobs.
+    shared_checkpoint_count: Arc<AtomicU64>,
 }
 
 impl Prefetches {
@@ -227,6 +235,12 @@ impl Prefetches {
         for queue in [&mut self.point_reads, &mut self.scans] {
             queue.stalled_tick_count = queue.stalled_tick_count.saturating_add((queue.pending_job_count > 0).into());
         }
+    }
+
+    /// Notes that `checkpoint_count` checkpoints have finished.
+    pub fn record_checkpoint(&mut self, checkpoint_count: u64) {
+        self.absent_keys.clear();
+        self.shared_checkpoint_count.store(checkpoint_count, Ordering::Release);
     }
 
     fn add_absent_key(&mut self, space: SpaceId, key: Key) {
@@ -314,8 +328,7 @@ impl Storage {
         let Prefetches { new_jobs, waiting_bulk_jobs, started_bulk_job_count, .. } = &mut self.prefetches;
         let job_count = waiting_bulk_jobs.len().min(MAX_STARTED_BULK_JOB_COUNT - *started_bulk_job_count);
         *started_bulk_job_count += job_count;
-        let checkpoint_count = self.counters.checkpoint_count;
-        new_jobs.extend(waiting_bulk_jobs.drain(..job_count).map(|job| PrefetchJob { checkpoint_count, ..job }));
+        new_jobs.extend(waiting_bulk_jobs.drain(..job_count));
         new_jobs.drain(..)
     }
 
@@ -450,7 +463,17 @@ impl Storage {
         let engine = Arc::clone(&self.engine);
         let checkpoint_count = self.counters.checkpoint_count;
         let max_step_work = self.layers.max_step_work;
-        let job = PrefetchJob { engine, space, target, tag, checkpoint_count, max_step_work, is_repeated: false };
+        let shared_checkpoint_count = Arc::clone(&self.prefetches.shared_checkpoint_count);
+        let job = PrefetchJob {
+            engine,
+            space,
+            target,
+            tag,
+            checkpoint_count,
+            shared_checkpoint_count,
+            max_step_work,
+            is_repeated: false,
+        };
         self.prefetches.get_queue(&job).pending_job_count += 1;
         if job.is_bulk() {
             self.prefetches.waiting_bulk_jobs.push_back(job);

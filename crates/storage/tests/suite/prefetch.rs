@@ -142,6 +142,50 @@ fn test_prefetch_that_a_checkpoint_overtakes_is_repeated() {
 }
 
 #[test]
+fn test_prefetch_that_waits_for_its_thread_during_a_checkpoint_is_not_repeated() {
+    let mut opened = open_cold_storage();
+    opened.storage.put(SpaceId(1), b"key", b"old");
+    complete_checkpoint(&mut opened, "state");
+    assert!(opened.storage.prefetch_values(SpaceId(1), &mut [&Key::copy_from_slice(b"key")].into_iter(), (0, 7)));
+    let job = opened.storage.take_prefetch_jobs().next().unwrap();
+    opened.storage.evict_spaces(SpaceId::ALL);
+    opened.storage.put(SpaceId(1), b"key", b"new");
+    complete_checkpoint(&mut opened, "state");
+    let storage = &mut opened.storage;
+    storage.handle_event(job.run());
+    assert_eq!((storage.pop_finished_prefetch(), storage.get(SpaceId(1), b"key")), (Some((0, 7)), Some("new".into())));
+    let statistics = storage.get_statistics();
+    assert_eq!((statistics.repeated_prefetch_count, statistics.engine_read_count), (0, 0));
+}
+
+#[test]
+fn test_jobs_that_start_and_end_late_never_return_a_replaced_value() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut model = StoreModel::default();
+    let mut opened = open_cold_storage();
+    let (mut jobs, mut events) = (Vec::<PrefetchJob>::new(), Vec::new());
+    for _ in 0..200_000 {
+        let (storage, space) = (&mut opened.storage, SpaceId(rng.u64(..4)));
+        match rng.u8(..32) {
+            0 => _ = storage.begin_checkpoint(Default::default()),
+            1 => opened.run_jobs(),
+            2..8 => model.apply_random_write(storage, &mut rng),
+            8..12 => _ = storage.prefetch_values(space, &mut [&Key::from(vec![0; rng.usize(..4)])].into_iter(), (0, 0)),
+            12..14 => {
+                let (range, direction, measure_value) = (generate_range(&mut rng), Direction::Forward, <[u8]>::len);
+                let extent = ScanExtent { range, direction, max_entry_count: 30, max_size_bytes: 999, measure_value };
+                storage.prefetch_range(space, || extent, (0, 0));
+            }
+            14..20 if !jobs.is_empty() => events.push(jobs.swap_remove(rng.usize(..jobs.len())).run()),
+            20..26 if !events.is_empty() => storage.handle_event(events.swap_remove(rng.usize(..events.len()))),
+            _ => model.check_random_reads(storage, &mut rng),
+        }
+        jobs.extend(opened.storage.take_prefetch_jobs());
+    }
+    assert!(opened.storage.get_statistics().repeated_prefetch_count > 100);
+}
+
+#[test]
 fn test_listed_range_that_lacks_a_value_is_read_by_key_and_then_as_a_range() {
     let mut opened = open_cold_storage();
     (14..17).for_each(|length| opened.storage.put(SpaceId(1), &vec![7; length], b"value"));
