@@ -4,6 +4,7 @@
 
 use crate::client::{call_group, call_node};
 use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL};
+use crate::spread_limiter::SpreadLimiter;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
     FeedRequest, FeedResponse, FeedValue, FeedWrites, GroupId, JobRequest, JobResponse, QueueBatch, Timestamp,
@@ -26,15 +27,17 @@ type QueueRecords = Vec<(Timestamp, FeedWrites)>;
 pub(crate) async fn dispatch_queues(host: &impl FeedHost, config: FeedConfig) {
     let pending_ids = &RefCell::new(BTreeSet::new());
     let running_ids = &RefCell::new(BTreeSet::new());
+    let limiter = &SpreadLimiter::default();
     let mut dispatchers = FuturesUnordered::new();
     loop {
+        limiter.remove_finished_feeds(host);
         let has_feeds = !host.get_map().feeds.is_empty();
         let response = if has_feeds { call_node(host, JobRequest::ListFeedQueues).await } else { None };
         let queue_ids = if let Some(JobResponse::FeedQueues(queue_ids)) = response { queue_ids } else { Vec::new() };
         pending_ids.replace(queue_ids.into_iter().collect());
         for &queue_id in pending_ids.borrow().iter().filter(|&&queue_id| running_ids.borrow_mut().insert(queue_id)) {
             dispatchers.push(async move {
-                QueueDispatcher::new(host, config, queue_id)
+                QueueDispatcher::new(host, config, limiter, queue_id)
                     .drain_queue(|| pending_ids.borrow().contains(&queue_id))
                     .await;
                 running_ids.borrow_mut().remove(&queue_id);
@@ -58,9 +61,14 @@ fn collect_latest_values(records: &QueueRecords) -> BTreeMap<Key, FeedValue> {
     values
 }
 
+fn count_payload_bytes(records: &QueueRecords) -> usize {
+    records.iter().flat_map(|(_, writes)| writes).filter_map(|(_, payload)| Some(payload.as_ref()?.len())).sum()
+}
+
 struct QueueDispatcher<'a, H> {
     host: &'a H,
     config: FeedConfig,
+    limiter: &'a SpreadLimiter,
     group_id: GroupId,
     feed_id: TableId,
     /// Every record up to this sequence is acknowledged, in flight, or in `failed_ranges`.
@@ -71,9 +79,9 @@ struct QueueDispatcher<'a, H> {
 }
 
 impl<'a, H: FeedHost> QueueDispatcher<'a, H> {
-    fn new(host: &'a H, config: FeedConfig, (group_id, feed_id): QueueId) -> Self {
+    fn new(host: &'a H, config: FeedConfig, limiter: &'a SpreadLimiter, (group_id, feed_id): QueueId) -> Self {
         let (cursor, failed_ranges, retry_count) = Default::default();
-        Self { host, config, group_id, feed_id, cursor, failed_ranges, retry_count }
+        Self { host, config, limiter, group_id, feed_id, cursor, failed_ranges, retry_count }
     }
 
     /// Delivers batches concurrently for as long as `is_pending` holds.
@@ -87,7 +95,11 @@ impl<'a, H: FeedHost> QueueDispatcher<'a, H> {
                 return None;
             }
             let retried = self.read_failed_records().await;
-            let new = self.read_new_records().await;
+            let mut new = self.read_new_records().await;
+            if self.limiter.wait_for_spread(self.host, self.feed_id, count_payload_bytes(&new.records)).await {
+                // The redirects of this batch update the routes before the backlog follows.
+                self.deliver_records(std::mem::take(&mut new.records)).await;
+            }
             let should_pause = new.paused_at.is_none() && retried.paused_at.is_none();
             let deliveries =
                 [Either::Left(self.retry_records(retried.records)), Either::Right(self.deliver_records(new.records))];

@@ -10,10 +10,13 @@ mod check;
 mod client;
 mod coordinator;
 mod dispatcher;
+#[cfg(test)]
+mod dispatcher_tests;
 mod host;
 mod reads;
 mod retention;
 mod shard_reader;
+mod spread_limiter;
 mod stream_table;
 #[cfg(test)]
 mod stream_tests;
