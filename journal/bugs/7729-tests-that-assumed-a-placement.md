@@ -27,5 +27,9 @@ The review named two further checks.
 
 ## A fourth test
 
-`test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restarted_member_takes_over` failed after other changes of the schedule. Its stopped machines also hold a data group's quorum, and its first write now took 3 s longer, for a reason that was not traced.
-Its last second was then 11 s after that group's last answer, and was rightly refused as uncertain. Such a second is now restored with `--allow-uncertain`, and must have the same items. All others must still be accepted, and there must be no gap.
+`test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restarted_member_takes_over` failed after other changes of the schedule. Its stopped machines also hold a data group's quorum, and its first write now took 2.5 s.
+Its last second was then 11 s after that group's last answer, and was rightly refused as uncertain. A first change let such a second be restored with `--allow-uncertain`. That weakened the test without a known cause, and is reverted.
+
+A trace of the frames showed that the write's reply had gone to a relay that had crashed 9 ms before. That is [bug 770](7770-reply-through-a-stopped-relay.md), which is older than those changes and now has its own test.
+The test was wrong to assume that a write in the first 20 ms of a crash is fast, since its outage must stay below 10 s. It now waits those 20 ms, within which the simulator reports every closed connection.
+Its seed, its eight writes and its assertions are the original ones: each of the eight seconds is accepted without `--allow-uncertain`, and has exactly its items.

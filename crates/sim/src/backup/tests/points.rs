@@ -12,6 +12,8 @@ use futures::{FutureExt, future::RemoteHandle};
 
 /// The coordinator asks each group for the bounds of restore points this often.
 const GROUP_QUERY_INTERVAL: Duration = Duration::from_secs(1);
+/// The simulator reports the closed connections of a crashed process within this time.
+const MAX_RESET_DELAY: Duration = Duration::from_millis(20);
 
 fn build_time_to_live() -> TableChange {
     TableChange::SetTimeToLive { attribute_name: "revision".into(), is_enabled: true }
@@ -190,7 +192,10 @@ fn test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restar
             let survivor = machines.remove(survivor_rank);
             let table_id = check.get_table_id(TABLE_NAME).await?;
             machines.iter().for_each(|&index| simulation.get_world().stop_process(index, Termination::Crash));
-            let (stop_time, mut times) = (check.host.get_true_unix_seconds(), Vec::new());
+            // A reply that is sent to a stopped relay costs a try's timeout (known issue 770), which would extend the
+            // outage beyond the 10 s in which its seconds are certain.
+            simulation.sleep_for(MAX_RESET_DELAY).await;
+            let mut times = Vec::new();
             for hash_key in 0..8 {
                 let put = ItemAddress::new(table_id, hash_key, 0).build_put(0, 0, None);
                 while !matches!(simulation.write_item(put.clone()).await?, WriteOutcome::Applied { .. }) {}
@@ -207,14 +212,7 @@ fn test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restar
             ensure!(check.find_coordinator()? != survivor, "survivor_rank={survivor_rank} is the coordinator");
             ensure!(gaps.is_empty(), "survivor_rank={survivor_rank} has left gaps={gaps:?}");
             for (time, item_count) in times.into_iter().zip(1..) {
-                let (expected_keys, suffix) = (Vec::from_iter(0..item_count), format!("-{time}"));
-                // A slow first write can put a time over 10 s after the last answer of a stopped data group.
-                if time >= stop_time + 10 && has_data_quorum(simulation, &map, &machines) {
-                    check.execute_request(build_restore(Some(time), &suffix, true)).await?;
-                    check.check_restore_result(&suffix, &expected_keys).await?;
-                } else {
-                    check.check_unordered_items(time, &expected_keys).await?;
-                }
+                check.check_unordered_items(time, &Vec::from_iter(0..item_count)).await?;
             }
             Ok(())
         });
