@@ -103,6 +103,11 @@ impl ImportFileTask {
         }
         let mut checksum =
             if version.is_some() { FileChecksum::load_checksum(host, table_id, name).await? } else { None };
+        if let Some(checksum) = &mut checksum
+            && !checksum.check_recorded_start(archive, name, step_bytes).await?
+        {
+            return Err(create_change_error());
+        }
         for offset in (0..size_bytes).step_by(step_bytes) {
             let end = size_bytes.min(offset + step_bytes as u64);
             decoder.input = archive.get_object(name, Some(offset..end)).await?;

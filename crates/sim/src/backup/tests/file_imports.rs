@@ -113,3 +113,38 @@ fn test_repeated_task_fails_only_if_its_file_has_other_content_of_the_same_size(
         });
     }
 }
+
+#[test]
+fn test_file_that_is_replaced_and_put_back_across_two_interruptions_mixes_no_rows() {
+    run_test(async |check| {
+        // The blank lines give the file a second part.
+        let put_version = |first_key: u64| {
+            let content = format!("pk,sk\n{first_key},0\n{}2,0\n", "\n".repeat(BackupConfig::default().object_bytes));
+            check.host.archive.objects.borrow_mut().insert("players.csv".into(), content.into());
+        };
+        // Each task stalls at its `stalled_number`th request for the file, counted from its first read.
+        let (request_count, stalled_number) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(3)));
+        let (counter, number) = (request_count.clone(), stalled_number.clone());
+        check.intercept_requests(move |method, name| {
+            let is_counted = name == "players.csv" && (method == "GET" || counter.get() > 0);
+            counter.update(|count| count + u32::from(is_counted));
+            Ok(Duration::from_secs(if is_counted && counter.get() == number.get() { 60 } else { 0 }))
+        });
+        put_version(1);
+        check.start_file_import("players.csv").await?;
+        // The first task reads both parts, the second reads one part of the other version, and the third never stalls.
+        for (first_key, next_stalled_number) in [(3, 2), (1, 0)] {
+            while request_count.get() < stalled_number.get() {
+                check.simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            let replace_file = || {
+                put_version(first_key);
+                request_count.set(0);
+                stalled_number.set(next_stalled_number);
+            };
+            check.restart_cluster(replace_file).await;
+        }
+        check.wait_for_job().await?;
+        check.check_items("players", &[1, 2]).await
+    });
+}
