@@ -23,7 +23,7 @@ That loaded expired tokens, and another table's transaction that reused one got 
 - No group was recovered since. Each group says whether it ever was. A recovery has no time, so it counts as later, unless the running backup's log of that group has had no gap since the point.
 
 **What remains.** After a recovery, `--table` to a time before it loads the tokens as a restore of all tables does, expired ones included. So it does to any time of a backup that has stopped, and to a history that release 0.2.0 has replaced.
-A recovered group that was retired since goes unnoticed.
+A recovered group that was retired since goes unnoticed. `test_restore_of_one_table_revives_no_token_from_before_a_recovery` shows the first of these cases, and is expected to fail.
 
 ## One clock shifted both bounds
 

@@ -21,6 +21,6 @@ and then no message has the change. Such a group must keep serving, because writ
 
 **Fix.** The table is `UPDATING` until every group has the change, as it is for a stream. The hidden table of a deleted index names its table in a tag, so no other table's status changes, and no format does.
 
-**Tests.** `test_index_change_is_pending_until_every_group_has_it` and `test_table_is_updating_while_a_group_may_check_writes_against_a_deleted_index`.
+**Tests.** `test_index_change_is_pending_until_every_group_has_it` and `test_table_is_updating_while_a_group_may_check_writes_against_a_deleted_index`. The first fails without the tag, and the second without the status.
 
-**Cost.** DescribeTable looks at each table of the map. A node whose map lags shows `UPDATING` for that long. **What remains.** A client that does not wait for `ACTIVE` can still meet the previous indexes. A controller of release 0.2.0 sets no tag.
+**Cost.** DescribeTable looks at each table of the map. A node whose map lags shows `UPDATING` for that long. **What remains.** A client that does not wait for `ACTIVE` can still meet the previous indexes, so `test_write_that_follows_the_creation_of_an_index_is_checked_against_it` is expected to fail. A controller of release 0.2.0 sets no tag.

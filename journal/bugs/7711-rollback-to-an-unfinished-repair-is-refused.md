@@ -22,3 +22,4 @@ A wrong clock cannot hide a rollback. If it has stepped back behind the run of t
 
 **Tests.** `test_named_rollback_to_the_time_of_an_unfinished_repair_stops_no_node` failed without the fix, and now runs three orders of the starts. `test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start` checks the limit of the exception.
 The finder's script passes with and without its control.
+`test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_stops_no_node` is expected to fail. The case of half of the nodes on old disks has no test.

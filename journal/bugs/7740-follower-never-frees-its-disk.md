@@ -44,3 +44,5 @@ A node that has filled its disk can take about 10 s longer to free it after a de
 The other tests of `exhausted_disks.rs` check that the refusal blocks no commit, and that a needed or briefly exhausted follower keeps its store.
 
 A follower that the quorum needs still accepts what it has missed, even if that takes its last space, because its group would otherwise stop. Its leader refuses client writes meanwhile.
+`test_follower_that_the_quorum_needs_keeps_the_space_for_a_deletion` shows that its log is then blocked, and is expected to fail.
+So is `test_small_deletion_frees_space_on_an_exhausted_follower`, since the fix of 741 grants a snapshot only if the store has shrunk by one part in 32.

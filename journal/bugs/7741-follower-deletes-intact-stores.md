@@ -18,9 +18,11 @@ The size is encoded in the reserved values of `window_bytes`, which a leader of 
 
 **Result.** The finder's script deleted no store, and read all 12 tables. After the deletion of a table or the expiry of a stream, the smaller disk of bug 740 was free after 10 s. Those ran once each.
 
-**What remains, by reading.** A store is still deleted if its group has shrunk, or if the follower holds that many overwritten values, and the other program can then take the space.
+**What remains.** A store is still deleted if its group has shrunk, or if the follower holds that many overwritten values, and the other program can then take the space.
 As in 0.2.0, so is a store whose missed entries have left the leader's memory. A deletion of less than the required share frees nothing on that follower until then.
 
 **Tests.** `test_follower_keeps_its_store_while_another_program_takes_all_free_space` failed without the fix. `test_follower_deletes_only_the_store_that_has_shrunk` checks that a request which was not granted blocks no other.
+Three tests of what remains are expected to fail: `test_follower_keeps_a_shrunk_store_while_another_program_takes_all_free_space`, `test_follower_keeps_a_store_whose_missed_entries_have_left_the_leaders_memory`
+and `test_small_deletion_frees_space_on_an_exhausted_follower`. The case of overwritten values has none.
 
 The same test of disk space ran mixed releases. They lost nothing, but a small disk is freed only once all nodes are upgraded.

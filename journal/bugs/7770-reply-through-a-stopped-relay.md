@@ -8,7 +8,8 @@
 Only the leader learns of that loss, so the gateway waited for its try's timeout. The fix of [92](7092-stopped-relay.md) covers only a request that used a relay too.
 By default the grid is used from nine processes on, for batches of many small frames. This was not shown on real processes.
 
-**Wrong guesses.** The stamps of disks and the handoffs of leaderships had just changed, but the trace shows no part of either. Nothing in the network crate changed between the last passing commit and the first failing one.
+**Wrong guesses.** The stamps of disks and the handoffs of leaderships had just changed, but the trace shows no part of either. Nothing in the network crate changed between bfa18cb8, where the test passed, and 3d615301, where it failed.
+The relayed frame was identified by its time and size, without decoding it, and the test below then reproduced the loss.
 
 **Possible fixes, none of them built.** A leader that loses a relay could tell the recent receivers of its frames, which would then repeat their tries. Sending every such reply directly instead would give up the grid's gain for a busy leader of idle gateways.
 Either changes the traffic after every crash in a large cluster, which needs a measurement.

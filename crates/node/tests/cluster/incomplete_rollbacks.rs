@@ -462,39 +462,55 @@ fn test_history_name_that_stays_configured_stops_no_node() {
     }
 }
 
-/// Node 0 runs on an old disk at the time of the snapshots, and node 1, which has its latest stamp, is down.
+/// Node 0 runs on an old disk at the time of the snapshots, and node 1, which has its latest stamp, is down. If
+/// `steps_clock_back` is set, node 0 has started on that disk with an earlier time than in the run of that stamp.
+fn roll_back_to_unfinished_repair(start_order: [usize; 3], steps_clock_back: bool) -> (Cluster, Vec<Table>) {
+    let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
+    cluster.has_correct_clocks = true;
+    write_value(&mut cluster, &tables, 0, 1);
+    cluster.crash_node(2);
+    cluster.advance_time(5 * SECOND);
+    for value in 2..8 {
+        write_value(&mut cluster, &tables, 1, value);
+        // The lost stamp is then of a run that the old disk does not know.
+        if start_order[0] > 0 && value < 6 {
+            cluster.crash_node(0);
+            cluster.start_node(0);
+            cluster.advance_time(3 * SECOND);
+        }
+    }
+    cluster.crash_node(1);
+    cluster.has_correct_clocks = !steps_clock_back;
+    restore_nodes(&mut cluster, &old_images, &[0], Duration::ZERO);
+    cluster.has_correct_clocks = true;
+    cluster.start_node(2);
+    cluster.advance_time(6 * SECOND);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    cluster.start_node(1);
+    cluster.advance_time(20 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 7);
+    write_value(&mut cluster, &tables, 0, 8);
+
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &start_order, start_order[0] as u32 * 5 * SECOND);
+    cluster.advance_time(20 * SECOND);
+    (cluster, tables)
+}
+
 #[test]
 fn test_named_rollback_to_the_time_of_an_unfinished_repair_stops_no_node() {
     for start_order in [[0, 1, 2], [2, 1, 0], [1, 2, 0]] {
-        let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
-        cluster.has_correct_clocks = true;
-        write_value(&mut cluster, &tables, 0, 1);
-        cluster.crash_node(2);
-        cluster.advance_time(5 * SECOND);
-        for value in 2..8 {
-            write_value(&mut cluster, &tables, 1, value);
-            // The lost stamp is then of a run that the old disk does not know.
-            if start_order[0] > 0 && value < 6 {
-                cluster.crash_node(0);
-                cluster.start_node(0);
-                cluster.advance_time(3 * SECOND);
-            }
-        }
-        cluster.crash_node(1);
-        restore_nodes(&mut cluster, &old_images, &[0], Duration::ZERO);
-        cluster.start_node(2);
-        cluster.advance_time(6 * SECOND);
-        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
-        cluster.start_node(1);
-        cluster.advance_time(20 * SECOND);
-        assert_all_nodes_serve(&mut cluster, &tables, 7);
-        write_value(&mut cluster, &tables, 0, 8);
-
-        set_history(&mut cluster, 1);
-        restore_nodes(&mut cluster, &images, &start_order, start_order[0] as u32 * 5 * SECOND);
-        cluster.advance_time(20 * SECOND);
+        let (mut cluster, tables) = roll_back_to_unfinished_repair(start_order, false);
         assert_all_nodes_serve(&mut cluster, &tables, 7);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 711")]
+fn test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_stops_no_node() {
+    let (mut cluster, tables) = roll_back_to_unfinished_repair([2, 1, 0], true);
+    assert!(!cluster.iterate_nodes().any(|(_, node)| node.has_rollback_conflict()), "known issue 711");
+    assert_all_nodes_serve(&mut cluster, &tables, 7);
 }
 
 /// The losses of the restored nodes then precede the name, as after the restore of a single disk.

@@ -136,3 +136,66 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
         assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
     }
 }
+
+/// A quorum of the table's group and its gateway are cut off from the controller, so no message tells them of the index.
+#[test]
+#[should_panic(expected = "known issue 703")]
+fn test_write_that_follows_the_creation_of_an_index_is_checked_against_it() {
+    for (is_cut_off, message) in [(false, "the control has failed"), (true, "known issue 703")] {
+        let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        cluster.advance_time(SECOND);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        let controller_indexes = list_member_indexes(&mut cluster, GroupId::CONTROLLER);
+        let followers = list_member_indexes(&mut cluster, table.0.root_group_id).into_iter();
+        let follower =
+            followers.filter(|&index| index != leader).min_by_key(|index| controller_indexes.contains(index));
+        let (cut_indexes, other_indexes): (Vec<_>, Vec<_>) =
+            (0..7).partition(|&index| index == leader || Some(index) == follower);
+        for &cut_index in cut_indexes.iter().filter(|_| is_cut_off) {
+            cluster
+                .blocked_links
+                .extend(other_indexes.iter().flat_map(|&other| [(cut_index, other), (other, cut_index)]));
+        }
+        let hash_attributes = vec![KeyAttribute { name: "value".into(), key_type: KeyType::String }];
+        let schema =
+            IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly };
+        let changes = vec![TableChange::CreateIndex(IndexRecord::new("by_value".into(), schema, false))];
+        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
+        let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
+        let result = cluster.execute_request(other_indexes[0], ClientRequest::Catalog(update));
+        assert!(matches!(result, Ok(ClientResponse::Catalog(CatalogResponse::Table(_)))), "result={result:?}");
+        // UpdateTable waits for at most this long.
+        cluster.advance_time(2 * SECOND);
+        // The item's `value` is a number.
+        let token = table.submit_put(&mut cluster, leader, 0, 0);
+        let result = cluster.wait_for_response(token);
+        assert!(!matches!(result, Ok(ClientResponse::Write(Ok(_)))), "{message}: result={result:?}");
+    }
+}
+
+/// Node 0 sends its requests directly, so it does not learn that the relay of a reply has stopped.
+#[test]
+#[should_panic(expected = "known issue 770")]
+fn test_write_is_repeated_at_once_if_only_its_reply_used_a_stopped_relay() {
+    for (uses_grid, message) in [(false, "the control has failed"), (true, "known issue 770")] {
+        for stopped_index in 1..9 {
+            let mut cluster = Cluster::bootstrap_cluster(9, 1, |index, config| {
+                config.batching.min_node_count = if uses_grid && index != 0 { 0 } else { usize::MAX };
+                config.batching.grid_frames_per_column = 0.0;
+            });
+            let create_table =
+                |index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
+            let mut tables: Vec<_> = (0..16).map(create_table).collect();
+            tables.retain(|table| !list_member_indexes(&mut cluster, table.0.root_group_id).contains(&stopped_index));
+            tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 0));
+            cluster.isolate_node(stopped_index);
+            let tokens: Vec<_> = tables.iter().map(|table| table.submit_put(&mut cluster, 0, 0, 1)).collect();
+            cluster.advance_time(Duration::from_millis(20));
+            cluster.crash_node(stopped_index);
+            cluster.advance_time(SECOND);
+            let waiting_count = tokens.into_iter().filter(|&token| cluster.take_response(token).is_none()).count();
+            assert_eq!(waiting_count, 0, "{message}: stopped_index={stopped_index}");
+        }
+    }
+}

@@ -204,3 +204,67 @@ fn test_follower_deletes_only_the_store_that_has_shrunk() {
     }
     assert_follower_recovers(&mut cluster);
 }
+
+/// Deletes the first `value_count` values.
+fn delete_first_values(cluster: &mut Cluster, value_count: u32) {
+    let range = KeyRange { end: Key::copy_from_slice(&value_count.to_be_bytes()), ..KeyRange::ALL };
+    write_effect(cluster, GROUP, Effect::DeleteRange { column: COLUMN, range });
+}
+
+/// Lets another program take all space that machine 2 frees for 45 s, and calls `write` every 100 ms.
+fn take_freed_space(cluster: &mut Cluster, write: impl Fn(&mut Cluster)) {
+    for _ in 0..450 {
+        let disk = &cluster.machines[2].disk;
+        disk.set_capacity(disk.get_used_bytes() + (256 << 10));
+        write(cluster);
+        cluster.run_for(100 * MILLISECOND);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 741")]
+fn test_follower_keeps_a_store_whose_missed_entries_have_left_the_leaders_memory() {
+    for (log_memory_bytes, message) in [(128 << 20, "the control has failed"), (1 << 20, "known issue 741")] {
+        let mut cluster = create_cluster(log_memory_bytes);
+        write_values(&mut cluster, 300);
+        cluster.run_for(5 * SECOND);
+        take_freed_space(&mut cluster, |cluster| write_values(cluster, 1));
+        assert!(cluster.get_host(2).is_intact(), "{message}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 741")]
+fn test_follower_keeps_a_shrunk_store_while_another_program_takes_all_free_space() {
+    let mut cluster = create_exhausted_cluster(&[2]);
+    assert!(cluster.get_host(2).is_intact());
+    delete_first_values(&mut cluster, 100);
+    take_freed_space(&mut cluster, |cluster| _ = cluster.write_durably(GROUP));
+    assert!(cluster.get_host(2).is_intact(), "known issue 741");
+}
+
+#[test]
+#[should_panic(expected = "known issue 740")]
+fn test_small_deletion_frees_space_on_an_exhausted_follower() {
+    // The store has 300 values, so 8 are less than one part in 32.
+    for (value_count, message) in [(100, "the control has failed"), (8, "known issue 740")] {
+        let mut cluster = create_exhausted_cluster(&[2]);
+        let initial_bytes = cluster.machines[2].disk.get_used_bytes();
+        delete_first_values(&mut cluster, value_count);
+        cluster.run_for(120 * SECOND);
+        let used_bytes = cluster.machines[2].disk.get_used_bytes();
+        let max_bytes = initial_bytes - u64::from(value_count) * VALUE_BYTES as u64 / 2;
+        assert!(used_bytes <= max_bytes, "{message}: used_bytes={used_bytes} exceeds max_bytes={max_bytes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue 740")]
+fn test_follower_that_the_quorum_needs_keeps_the_space_for_a_deletion() {
+    let mut cluster = create_cluster(128 << 20);
+    write_values(&mut cluster, 600);
+    assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked);
+    cluster.kill_process(1);
+    cluster.run_for(30 * SECOND);
+    assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked, "known issue 740");
+}

@@ -465,3 +465,19 @@ fn test_restore_of_one_table_revives_no_token_from_after_a_recovery() {
         check.check_items(TABLE_NAME, &[2, 12]).await
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue 621: table=receipts has keys=[2],")]
+fn test_restore_of_one_table_revives_no_token_from_before_a_recovery() {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
+        check.send_trade(2, 2).await?;
+        let traded_at = check.pass_second().await;
+        check.wait_until_archived().await?;
+        check.lose_archived_trade().await?;
+        check.delete_table(TABLE_NAME).await?;
+        check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+        check.restore_one_table(traded_at).await?;
+        check.send_trade(2, 12).await?;
+        check.check_items(TABLE_NAME, &[2, 12]).await.map_err(|error| anyhow::anyhow!("known issue 621: {error}"))
+    });
+}
