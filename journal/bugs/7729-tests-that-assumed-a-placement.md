@@ -20,6 +20,9 @@ The first test also failed in 11 of the seeds 0 to 23. Those were traced, and th
 | The second impaired member | The disk was often not full: an idle node frees its log, and in 10 of 23 seeds no sample showed it as full. The exception for the limit on copies covered any group. | The disk is kept full for the 5 s. Each shared data group must replace the stopped node, unless its leader is sending three copies or its full member is already gone. It runs four seeds, and passed 24. |
 | The distant nodes | A node could lead if the map merely allowed its displacement. | A third of its peers must be degraded at that moment. |
 
+An independent check found that the first two had thereby become weaker than their originals. Seed 0 of the zone has its two fixed bounds again, beside the measured ones.
+In each seed of the second test, at least one data group must again replace the stopped node, since the exceptions could otherwise cover every group. Both passed their four seeds with these checks; the other 20 were not repeated.
+
 The review named two further checks.
 
 - The seeds with feeds tried once to finalize the format, and skipped the order of hash keys if that failed. They now repeat it, and fail if it never succeeds. The seeds of an incomplete rollback had finalized without noting it, and always skipped that check.

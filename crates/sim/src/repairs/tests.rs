@@ -229,6 +229,8 @@ fn check_second_impaired_member(seed: u64) {
             simulation.sleep_for(SECOND / 10).await;
         }
         let mut kept_ids = simulation.list_target_groups(0);
+        let has_repair = (&group_ids - &kept_ids).iter().any(|&id| id != GroupId::CONTROLLER);
+        ensure!(has_repair, "no data group has replaced the stopped node: kept_ids={kept_ids:?}");
         let map = simulation.find_latest_map().context("no node is running")?;
         let full_id = simulation.get_world().machines[full_machine].node_id.context("the full machine has no node")?;
         // The controller has five replicas, so a second impaired one does not decide whether it waits. The copy of a group
@@ -258,7 +260,7 @@ fn test_last_machine_of_a_zone_gets_only_the_replicas_that_fit() {
 }
 
 fn check_last_machine_of_zone(seed: u64) {
-    run_test(seed, 12, async |simulation| {
+    run_test(seed, 12, async move |simulation| {
         simulation.set_repair_timeouts(RepairTimeouts { zone_outage_seconds: Some(40), ..Default::default() }).await;
         let own_group_ids = simulation.list_target_groups(0);
         // Two of the controller's five replicas can be in this zone, and it then has a repair of its own.
@@ -266,7 +268,7 @@ fn check_last_machine_of_zone(seed: u64) {
             [3, 6, 9].into_iter().any(|machine| simulation.list_target_groups(machine).contains(&GroupId::CONTROLLER));
         simulation.get_world().machines[0].disk.set_free_bytes(7 * TABLE_BYTES);
         [3, 6, 9].into_iter().for_each(|machine| simulation.get_world().stop_process(machine, Termination::PowerLoss));
-        let mut blocked_moves = Vec::new();
+        let (mut blocked_moves, mut capacity_bytes) = (Vec::new(), 0);
         let (mut item_bytes, mut min_blocked_bytes, mut max_item_bytes) = (0, 0, Vec::new());
         let end = simulation.get_time() + 180 * SECOND;
         while simulation.get_time() < end {
@@ -284,7 +286,7 @@ fn check_last_machine_of_zone(seed: u64) {
             ensure!(100 * node.disk_free_bytes >= 15 * node.disk_capacity_bytes, "repairs have filled {node:?}");
             // Items may take 85% of the usable space over the amplification plus a tenth.
             let amplification = (1.1 * measure_amplification(simulation, &status)).min(2.0);
-            item_bytes = node.size_bytes;
+            (item_bytes, capacity_bytes) = (node.size_bytes, node.disk_capacity_bytes);
             let blocked_groups = status.groups.iter().filter(|group| !group.members.contains(&node.id));
             let data_groups = blocked_groups.filter(|group| group.id != GroupId::CONTROLLER);
             min_blocked_bytes = data_groups.map(|group| group.size_bytes).min().unwrap_or_default();
@@ -298,6 +300,16 @@ fn check_last_machine_of_zone(seed: u64) {
         let group_ids = simulation.list_target_groups(0);
         let has_gained = group_ids.is_superset(&own_group_ids) && group_ids != own_group_ids;
         ensure!(has_gained, "machine 0 has group_ids={group_ids:?}, and had {own_group_ids:?}");
+        // These bounds do not depend on a measurement. They need the store settings of seed 0, whose files are about 1.4
+        // times the items.
+        if seed == 0 {
+            ensure!(group_ids.len() >= own_group_ids.len() + 3, "machine 0 has only group_ids={group_ids:?}");
+            // The operations guide allows for files of 1.5 times the items, and for 15% of free space.
+            ensure!(
+                150 * item_bytes <= 85 * capacity_bytes,
+                "item_bytes={item_bytes}, capacity_bytes={capacity_bytes}"
+            );
+        }
         // The replicas have fit at some time, and the smallest other one does not fit now.
         let (last_bytes, highest_bytes) =
             max_item_bytes.last().zip(max_item_bytes.iter().max()).context("no status")?;
