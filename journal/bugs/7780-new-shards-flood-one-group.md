@@ -35,6 +35,7 @@ The first batch after that wait is sent alone, so that its redirects update the 
 `test_busy_stream_reaches_a_new_generation_only_after_its_spread` runs one dispatcher of 96 groups against a scripted node. Without the wait, the first group gets 1.26 GB. Without the lone batch, 23 batches follow the outdated route instead of one.
 Three more tests cover a stream with little traffic, a spread that never ends, and an index. The simulator's streams are too small to reach the limit.
 Six local nodes at 2,000 item writes/s were resharded once with the fix. No request failed, the consumers' p99 lag was 0.7 s, and the verification passed. That load is too small to flood a group.
+With the 16 MiB set to zero, so that every delivery waits, that run lagged by 1.3 s once and also passed, as did 60 seeds of the simulator.
 
 ## Cost, and what remains
 
