@@ -128,3 +128,19 @@ fn test_leader_hands_off_before_the_verdicts_have_passed_its_growing_queue() {
     let leader_indexes: Vec<_> = leaders.map(|(index, _)| index).collect();
     assert!(leader_indexes.iter().any(|&index| index != slow_index), "leader_indexes={leader_indexes:?}");
 }
+
+#[test]
+fn test_leader_whose_followers_keep_crashing_is_not_degraded() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let leader_index = cluster.find_leader(table.0.root_group_id);
+    let follower_indexes = [1, 2].map(|offset| (leader_index + offset) % 3);
+    for _ in 0..3 {
+        follower_indexes.into_iter().for_each(|index| cluster.crash_node(index));
+        cluster.advance_time(Duration::from_secs(3));
+        assert!(!cluster.get_node(leader_index).get_replica_host().is_leader(table.0.root_group_id));
+        follower_indexes.into_iter().for_each(|index| cluster.start_node(index));
+        cluster.advance_time(Duration::from_secs(10));
+    }
+    assert_eq!(cluster.get_node(leader_index).get_metrics().degradation_count, 0);
+}

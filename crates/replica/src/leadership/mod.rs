@@ -119,6 +119,8 @@ pub(crate) struct Leadership {
 
     pub needs_reconciliation: bool,
     transfer: Option<Transfer>,
+    /// When the connection to a live member last closed.
+    peer_lost_at: Option<MonotonicTime>,
     /// Until then, the leadership does not move merely because the placement prefers another member.
     pub preference_deferred_until: MonotonicTime,
     catch_up_budget: CatchUpBudget,
@@ -151,6 +153,7 @@ impl Leadership {
             round_timer: QuorumTimer::default(),
             needs_reconciliation: true,
             transfer: None,
+            peer_lost_at: None,
             preference_deferred_until: MonotonicTime::default(),
             catch_up_budget: CatchUpBudget::default(),
             bulk_pacer: BulkPacer::default(),
@@ -300,6 +303,9 @@ impl Leadership {
 
     pub fn handle_peer_lost(&mut self, core: &mut Core, context: &mut Context, node_id: NodeId, has_restarted: bool) {
         let Some(member) = self.members.iter_mut().find(|member| member.id.get_node_id() == node_id) else { return };
+        if member.is_live {
+            self.peer_lost_at = Some(context.now);
+        }
         member.mark_unreachable();
         if has_restarted {
             // Its log can be shorter than the one that it acknowledged. A last heartbeat for its previous incarnation

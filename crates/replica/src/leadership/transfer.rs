@@ -47,10 +47,13 @@ impl Leadership {
         self.transfer.as_ref().map(|transfer| transfer.target.get_node_id())
     }
 
-    /// Notes the end of this leadership, unless a transfer has ended it. One pause or partition ends all leaderships
-    /// of a node, but only a lasting cause also ends one that the node has won since.
-    pub fn record_deposition(&self, context: &mut Context) {
-        if self.transfer.is_some() {
+    /// Notes the end of this leadership, if its followers were connected and did not hear it. One pause or partition ends
+    /// all leaderships of a node, but only a lasting cause also ends one that the node has won since.
+    pub fn record_deposition(&self, core: &Core, context: &mut Context) {
+        let is_forced = core.raft.term > self.term || !self.has_recent_quorum(core, context);
+        let has_lost_peer =
+            self.peer_lost_at.is_some_and(|time| context.now - time <= 2 * context.config.election_timeout);
+        if self.transfer.is_some() || !is_forced || has_lost_peer {
             return;
         }
         let memory = context.config.election_timeout * DEPOSITION_MEMORY_TIMEOUTS;

@@ -372,7 +372,7 @@ impl Replica {
             let live_ids = self.core.get_configuration().voters.iter().filter(|&&id| ended.is_live(&self.core, id));
             self.voter_silence_ticks = live_ids.map(|&id| (id, 0)).collect();
             tracing::info!(%group_id, term = ended.term, "leadership lost");
-            ended.record_deposition(context);
+            ended.record_deposition(&self.core, context);
             context.storage.evict_spaces(self.core.store_id.get_spaces());
             context.events.push_back(ReplicaEvent::LeadershipLost(group_id));
         }
