@@ -1,4 +1,4 @@
-# Bug 510: leadership keeps returning to a saturated node (open)
+# Bug 510: leadership keeps returning to a saturated node
 
 **Found by** the verification of 3 TB on 500 machines ([entry 1002](../decisions/1002-terabytes-on-a-thousand-machines.md)), in which each of 500 generators had 32 Queries of 150 KB in flight. No fault was injected, and no answer was wrong.
 
@@ -15,7 +15,7 @@ Two of the three were found degraded only as the load ended. The gateways refuse
 | Clients | Leader changes | Returns to the capped node |
 | --- | --- | --- |
 | 2 (the control) | 3 | 1, as designed after a degraded node's recovery delay of 30 s |
-| 40 (expected to fail) | 32 | 11 |
+| 40, before the fix | 32 | 11 |
 
 The group returns about every 5 s. In a run of 120 s there were 64 changes, and the node was not degraded at its end. In runs of 30 s, eight seeds gave 11 to 16 changes with 40 clients, and one change each with 2. Without the cap, 40 clients caused none.
 
@@ -33,4 +33,9 @@ The group returns about every 5 s. In a run of 120 s there were 64 changes, and 
 **The test does not show** that the link was the bottleneck on the 500 machines. The two degraded nodes there reported `cause=cpu`, so late turns may have delayed their heartbeats as well; part 2 holds for either delay.
 Their successors also lost terms, whereas the test's have no cap. No call of the runs with 40 clients was refused, but each return cost about 1.1 s of service. The test's single queue is also harsher on heartbeats than a link that TCP connections share fairly.
 
-**A possible fix** lets a leader that was elected after a timeout wait before it hands its group back, and longer after each repetition. The wait must survive the transfer from the third voter to the second. A node could also bound the replies that it has in flight to all peers together, or count a window without a report as slow. None of these was tried.
+**Fix.** A node that loses a term without a transfer, wins one, and loses that too within a minute is degraded, so its groups stay away for its recovery delay. The node knows that itself, so it needs no message and outlasts the transfers between the other voters.
+The test now passes with its limit of seven changes. [Entry 1160](../decisions/1160-saturated-machines.md) has two further causes that a limited link showed, and the measurements.
+
+**A first form was wrong.** It also degraded a healthy leader whose two followers crashed twice, which `test_leader_whose_followers_keep_crashing_is_not_degraded` shows. A loss within 2 s of a closed connection no longer counts.
+
+**Cost.** A node that is paused or cut off twice in a minute leads nothing for the next 30 s. The replies in flight to all peers together are still not bounded, so the first two losses each cost about 1.1 s of service.

@@ -18,4 +18,17 @@ These are single runs of 10 s with one generator and 512 clients, on four cores 
 **Open.** Only the client chooses the endpoint, and a refusal needs the same packets as an answer. A node could close its port, but if all links are saturated, that would move the overload from node to node.
 The shipped `haproxy.cfg` and `nginx.conf` choose the node with the fewest connections, as the last row does.
 
+**An attempt was reverted** (commits 4065a021 and 62adc4d7). A degraded node whose round trips still queued 3 s after its handoff closed the connections of first attempts that announced a retry, without executing them.
+A client with several endpoints avoids one whose connections fail. To spare a client with one endpoint, the node first shed eight requests of each address, and went on only if their retries did not return.
+
+| Nine nodes, 512 clients in rotation, from 10 s after the limit | Requests/s in three alternating runs | Median second's p99, ms |
+| --- | --- | --- |
+| Before the limit, both builds | 46,000-56,000 | 25-30 |
+| 6cb107bd | 3,528; 3,564; 3,462 | 1,901; 1,835; 1,868 |
+| With shedding, which took 13-16 s to act | 51,289; 32,224; 36,720 | 25; 39; 42 |
+
+The project's generator lost no call, also with one endpoint and 128 clients. **But the independent test of this change made the SDK for JavaScript fail every call**, for over 30 s after the link was healthy again. An SDK has a retry quota that only successes refill.
+The slow link had emptied it, and the SDK still announced retries. So none returned, the node concluded that the client had other endpoints, and no success ever refilled the quota. The generator has no quota, which hid that.
+No header shows the quota, so even a probe can fail a call. A further attempt needs positive evidence that the client's address uses other nodes, which the gateways would have to exchange, and a test with real SDKs.
+
 **Test.** `test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link` is expected to fail.

@@ -11,7 +11,6 @@
 
 use crate::send_time::SendClock;
 use coppicedb_protocol::REQUEST_TIMEOUT;
-use std::net::IpAddr;
 use std::task::{Context, Poll, ready};
 use std::{cell::Cell, future::poll_fn, io, pin::pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -168,7 +167,6 @@ pub struct DatedStream<'a, S> {
     /// Only the methods of this type read from it.
     pub(crate) inner: S,
     has_partial_record: fn(&S) -> bool,
-    read_remote_address: fn(&S) -> Option<IpAddr>,
     clock: ArrivalClock<'a>,
     /// The request that [`Self::date_request`] returns next, once a byte of it has been read.
     next_request: Option<Arrival>,
@@ -179,17 +177,7 @@ pub struct DatedStream<'a, S> {
 impl<'a, S: AsyncRead + Unpin> DatedStream<'a, S> {
     /// `has_partial_record` returns whether `stream` has read bytes from its socket that it cannot decrypt yet.
     pub fn new(stream: S, clock: ArrivalClock<'a>, has_partial_record: fn(&S) -> bool) -> Self {
-        let (latest_read, read_remote_address) = (clock.unread_input, |_: &S| None);
-        Self { inner: stream, has_partial_record, read_remote_address, latest_read, clock, next_request: None }
-    }
-
-    /// Lets a saturated node shed the client, if `read_remote_address` returns its address on another machine.
-    pub fn with_address_reader(self, read_remote_address: fn(&S) -> Option<IpAddr>) -> Self {
-        Self { read_remote_address, ..self }
-    }
-
-    pub(crate) fn read_remote_address(&self) -> Option<IpAddr> {
-        (self.read_remote_address)(&self.inner)
+        Self { inner: stream, has_partial_record, latest_read: clock.unread_input, clock, next_request: None }
     }
 
     /// Returns the stream, and what another thread needs to date its requests.

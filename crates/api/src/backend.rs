@@ -51,12 +51,6 @@ pub trait Backend: 'static {
     /// Returns whether requests wait for this node.
     fn is_overloaded(&self) -> bool;
 
-    /// Returns the time for which a round trip queues on the node's link, if clients that have other endpoints should
-    /// leave it. Called for every request.
-    fn get_saturation_delay(&self) -> Option<std::time::Duration> {
-        None
-    }
-
     /// Returns whether a connection that has just become idle should leave this thread. Called after every response.
     fn should_release_connection(&self) -> bool {
         false

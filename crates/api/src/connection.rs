@@ -260,12 +260,6 @@ impl<B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'_, '_, B, S> {
         };
         let Arrival { first_byte_at, received_at } = self.stream.date_request(self.input.len() > request.size_bytes);
 
-        if let Some(delay) = server.backend.get_saturation_delay()
-            && !server.admit_while_saturated(request, self.stream.read_remote_address(), delay)
-        {
-            return Err(Termination::Close);
-        }
-
         server.wait_for_large_step(request.size_bytes).await;
         if server.poll_clock.is_stale(read_at) {
             // The socket's readiness may date from before the pause. Yielding lets the runtime poll it again.

@@ -23,7 +23,6 @@ mod request_context;
 mod sdk;
 mod send_time;
 mod server;
-mod shedding;
 mod sigv4;
 mod table_cache;
 mod target;

@@ -246,13 +246,6 @@ impl<'a> Request<'a> {
         Operation::from_target(self.target).is_ok_and(Operation::is_mutation)
     }
 
-    /// Returns the `max` of `amz-sdk-request`.
-    pub fn parse_max_attempt_count(&self) -> Option<usize> {
-        let (_, value) = self.iterate_headers().find(|(name, _)| name.eq_ignore_ascii_case(b"amz-sdk-request"))?;
-        let mut fields = value.split(|&byte| byte == b';');
-        fields.find_map(|field| parse_decimal(field.trim_ascii().strip_prefix(b"max=")?))
-    }
-
     /// Returns whether the headers state that the SDK has made an earlier attempt.
     pub fn is_declared_retry(&self) -> bool {
         self.attempt_number > Some(1)

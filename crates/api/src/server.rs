@@ -11,12 +11,10 @@ use crate::message::{JSON_CONTENT_TYPE, Request, ResponseBuffer};
 use crate::operations::execute_operation;
 use crate::request_context::{RequestContext, RequestRecord};
 use crate::send_time::DeadlineStart;
-use crate::shedding::ClientShedder;
 use crate::sigv4::compute_digest;
 use crate::table_cache::TableCache;
 use crate::{AuditLog, Backend, CredentialStore, Operation, OtherRequest, Permissions};
 use std::cell::{Cell, RefCell};
-use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -40,7 +38,6 @@ pub struct ServerConfig {
     pub idle_timeout: Duration,
     pub(crate) audit_log: Arc<AuditLog>,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
-    shedder: Arc<std::sync::Mutex<ClientShedder>>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) write_capacity: Arc<Semaphore>,
 }
@@ -56,7 +53,6 @@ impl ServerConfig {
             idle_timeout: Duration::from_secs(300),
             audit_log: Arc::default(),
             buffered_bytes: Arc::default(),
-            shedder: Arc::default(),
             read_capacity: Arc::default(),
             write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
         }
@@ -262,20 +258,6 @@ impl<B: Backend> Server<B> {
         let message = "the request was not executed, because the client has closed its sending half of the connection";
         let error = ApiError::new(ErrorKind::NotSubmitted, message);
         Err(if is_read { error } else { request.account_for_other_requests(error) })
-    }
-
-    /// Returns whether a saturated node serves `request`. A client on this machine does not load its link.
-    #[cold]
-    pub(crate) fn admit_while_saturated(
-        &self,
-        request: &Request<'_>,
-        remote_address: Option<IpAddr>,
-        link_delay: Duration,
-    ) -> bool {
-        remote_address.filter(|_| self.check_request_head(request).is_ok()).is_none_or(|address| {
-            let mut shedder = self.config.shedder.lock().expect("a panic ends the process");
-            shedder.admit_request(request, address, link_delay, Instant::now())
-        })
     }
 
     /// Refuses a request if the buffered requests and responses exceed `limit_multiple` times their limit.

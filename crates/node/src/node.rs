@@ -364,16 +364,6 @@ impl Node {
         self.router.is_overloaded()
     }
 
-    /// Returns whether the node is degraded and its clients alone overload it, so that they should use other nodes.
-    pub fn is_saturated(&self) -> bool {
-        self.slowness.is_saturated()
-    }
-
-    /// Returns how long even the shortest of the latest round trips to its peers has queued.
-    pub fn get_link_delay(&self) -> Duration {
-        self.slowness.get_own_queue_delay()
-    }
-
     /// Returns the age of the oldest unresolved intent in the groups that the node leads.
     pub fn measure_oldest_intent_age(&self) -> Duration {
         let ages = self.iterate_partition_leaders().map(|(.., leader)| leader.measure_oldest_intent_age(self.now));

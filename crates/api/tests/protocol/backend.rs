@@ -21,7 +21,6 @@ pub struct MemoryBackend {
     pub completions: RefCell<Vec<(Operation, Option<&'static str>)>>,
     pub interceptor: RefCell<Option<Interceptor>>,
     pub is_overloaded: Cell<bool>,
-    pub saturation_delay: Cell<Option<std::time::Duration>>,
     /// A transaction with a committed token is answered even if it names a deleted table.
     pub checks_token_first: Cell<bool>,
     pub latency: Cell<Duration>,
@@ -237,10 +236,6 @@ impl Backend for MemoryBackend {
             }
             ClientRequest::Catalog(request) => ClientResponse::Catalog(self.execute_catalog_request(request)),
         })
-    }
-
-    fn get_saturation_delay(&self) -> Option<std::time::Duration> {
-        self.saturation_delay.get()
     }
 
     fn is_overloaded(&self) -> bool {

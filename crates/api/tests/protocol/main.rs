@@ -16,6 +16,5 @@ mod memory;
 mod pages;
 mod refusals;
 mod replaced_tables;
-mod shedding;
 mod tables;
 mod transactions;

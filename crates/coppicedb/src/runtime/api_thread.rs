@@ -162,12 +162,9 @@ async fn prepare_stream(
     stream: ClientStream,
     tls_acceptor: Option<TlsAcceptor>,
 ) -> io::Result<Option<PreparedStream<'_>>> {
-    let date_plain_stream = |socket, clock| {
-        PreparedStream::Plain(DatedStream::new(socket, clock, |_| false).with_address_reader(read_remote_address))
-    };
+    let date_plain_stream = |socket, clock| PreparedStream::Plain(DatedStream::new(socket, clock, |_| false));
     let date_tls_stream = |stream: Box<TlsStream<RecordSocket>>, clock| {
-        let stream = DatedStream::new(stream, clock, |stream| stream.get_ref().0.has_partial_record());
-        PreparedStream::Tls(stream.with_address_reader(|stream| read_remote_address(&stream.get_ref().0.socket)))
+        PreparedStream::Tls(DatedStream::new(stream, clock, |stream| stream.get_ref().0.has_partial_record()))
     };
     Ok(Some(match stream {
         ClientStream::Accepted(socket, buffered_connections) => {
@@ -201,12 +198,6 @@ async fn prepare_stream(
             date_tls_stream(stream, server.create_arrival_clock(dates))
         }
     }))
-}
-
-/// Returns the client's address, unless the client runs on this machine.
-fn read_remote_address(socket: &TcpStream) -> Option<std::net::IpAddr> {
-    let address = socket.peer_addr().ok()?.ip();
-    (!address.to_canonical().is_loopback() && address != socket.local_addr().ok()?.ip()).then_some(address)
 }
 
 /// Returns the start of the input that has arrived, without consuming it.

@@ -140,10 +140,6 @@ impl Backend for NodeBackend {
         self.get_shard().is_overloaded()
     }
 
-    fn get_saturation_delay(&self) -> Option<Duration> {
-        (0..self.shared.get_active_shard_count()).find_map(|index| self.shared.get_shard(index).get_saturation_delay())
-    }
-
     fn should_release_connection(&self) -> bool {
         let count = &self.get_thread_state().release_count;
         count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1)).is_ok()

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::{sync::atomic::Ordering, time::SystemTime};
 
 /// A metric whose name has one of these endings is the maximum of the shards. Any other is their sum.
-const MAXIMUM_SUFFIXES: [&str; 17] = [
+const MAXIMUM_SUFFIXES: [&str; 16] = [
     "budget_cores",
     "budget_cost_seconds_total",
     "budget_pause_seconds_total",
@@ -36,7 +36,6 @@ const MAXIMUM_SUFFIXES: [&str; 17] = [
     "map_version",
     "overloaded",
     "degraded",
-    "saturated",
     "relayed_peers",
 ];
 
@@ -257,7 +256,6 @@ fn write_request_metrics(writer: &mut MetricsWriter, shard: &ShardState, node: &
     writer.write_values(&[
         ("api_connections", shard.count_connections() as u64, "Open client connections."),
         ("api_connection_moves_total", move_count, "Client connections that moved to another thread."),
-        ("saturated", node.is_saturated().into(), "1 while this node sheds clients that have other endpoints."),
         ("overloaded", node.is_overloaded().into(), "1 while every new request waits."),
     ]);
 }

@@ -86,9 +86,6 @@ pub struct ShardState {
     inputs: Box<Mailbox<CoreInput>>,
     api_threads: Vec<ApiThreadState>,
     is_overloaded: AtomicBool,
-    is_saturated: AtomicBool,
-    /// See [`Node::get_link_delay`]. It is current only while the shard is saturated.
-    link_delay_ms: AtomicU64,
     is_load_light: AtomicBool,
     map: Mutex<Arc<ClusterMap>>,
     /// The node's map at the last [`Self::publish_map`].
@@ -114,12 +111,6 @@ impl ShardState {
 
     pub fn is_overloaded(&self) -> bool {
         self.is_overloaded.load(Ordering::Relaxed)
-    }
-
-    /// Returns the delay on its link if [`Node::is_saturated`].
-    pub fn get_saturation_delay(&self) -> Option<Duration> {
-        let read_delay = || Duration::from_millis(self.link_delay_ms.load(Ordering::Relaxed));
-        self.is_saturated.load(Ordering::Relaxed).then(read_delay)
     }
 
     /// Returns whether one CPU suffices for the shard. Its connections and its log thread then share that CPU.
@@ -162,12 +153,6 @@ impl ShardState {
             self.format_version.store(node.get_active_format_version(), Ordering::Relaxed);
         }
         self.publish_map(node.get_map());
-        if node.is_saturated() {
-            self.link_delay_ms.store(node.get_link_delay().as_millis() as u64, Ordering::Relaxed);
-        }
-        if node.is_saturated() != self.is_saturated.load(Ordering::Relaxed) {
-            self.is_saturated.store(node.is_saturated(), Ordering::Relaxed);
-        }
         if node.is_overloaded() != self.is_overloaded() {
             self.is_overloaded.store(node.is_overloaded(), Ordering::Relaxed);
         }

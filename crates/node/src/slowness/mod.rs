@@ -8,7 +8,7 @@
 //!
 //! A report also tells whether its sender's store is behind, so that its leaders shed their batch writes.
 //!
-//! Invariant: only that, and the choice of leaders, followers, relays and gateways, depend on these measurements.
+//! Invariant: only that, and the choice of leaders, followers and relays, depend on these measurements.
 
 mod history;
 mod meter;
@@ -45,13 +45,8 @@ const MIN_VERDICT_COUNT: usize = 2;
 const MAX_SILENT_WINDOWS: u32 = 2;
 /// A shard's verdicts count for its process once it has had this many. A burst of 4 s causes five verdicts.
 const SHARING_WINDOW_COUNT: u32 = 12;
-/// A whole process gives up its groups or its clients only if at most one node in this many is then degraded.
-/// The only degraded process can always give up its clients.
+/// A whole process gives up its groups only if at most one node in this many is then degraded.
 const NODES_PER_RELIEVED_NODE: usize = 4;
-/// A degraded node is saturated once all its round trips have queued for this long, in this many windows in a row. Its
-/// groups have left by then, so its clients cause that queue.
-const SATURATION_DELAY: Duration = Duration::from_millis(50);
-const SATURATION_WINDOW_COUNT: u32 = 3;
 /// A node judges itself once all its round trips exceed a window, in this many windows in a row. The end of a pause or a
 /// partition causes one.
 const LONG_QUEUE_WINDOW_COUNT: u32 = 2;
@@ -115,13 +110,8 @@ pub(crate) struct SlownessMonitor {
     has_spare_nodes: bool,
     /// No other process has a degraded node.
     is_sole_outlier: bool,
-    /// The consecutive windows that count towards `SATURATION_WINDOW_COUNT`.
-    queued_window_count: u32,
-    /// The same for `LONG_QUEUE_WINDOW_COUNT`.
+    /// The consecutive windows that count towards `LONG_QUEUE_WINDOW_COUNT`.
     long_queue_window_count: u32,
-    is_saturated: bool,
-    /// Of the latest window with a round trip.
-    own_queue_delay: Duration,
 }
 
 impl SlownessMonitor {
@@ -144,10 +134,7 @@ impl SlownessMonitor {
             verdict_reader: VerdictReader::new(shared_verdicts),
             has_spare_nodes: false,
             is_sole_outlier: false,
-            queued_window_count: 0,
             long_queue_window_count: 0,
-            is_saturated: false,
-            own_queue_delay: Duration::ZERO,
         }
     }
 
@@ -158,16 +145,6 @@ impl SlownessMonitor {
     /// Returns how often this node has become degraded.
     pub fn get_degradation_count(&self) -> u64 {
         self.degradation_count
-    }
-
-    /// Returns whether a queue has outlasted the handoff. That holds until the node recovers, because a node without
-    /// clients has no queue.
-    pub fn is_saturated(&self) -> bool {
-        self.is_saturated
-    }
-
-    pub fn get_own_queue_delay(&self) -> Duration {
-        self.own_queue_delay
     }
 
     /// Counts the degraded data nodes of `map`, with all those of the process `process_id`.
@@ -255,8 +232,6 @@ impl SlownessMonitor {
         self.measurements = self.meter.finish_window(now, elapsed);
         // A window without any round trip changes no count, since a long queue can cause it.
         if let Some((delay, peer_count)) = self.measure_own_queue() {
-            self.own_queue_delay = delay;
-            self.check_saturation(delay);
             self.check_long_queue(delay, peer_count);
         }
         self.peers.retain(|_, peer| peer.remaining_windows > 0);
@@ -293,20 +268,6 @@ impl SlownessMonitor {
             && !self.is_cap_reached()
         {
             self.mark_degraded(Degradation::Network);
-        }
-    }
-
-    fn check_saturation(&mut self, delay: Duration) {
-        let is_queued = self.degradation.is_some() && delay >= SATURATION_DELAY;
-        self.queued_window_count = if is_queued { self.queued_window_count.saturating_add(1) } else { 0 };
-        if self.queued_window_count >= SATURATION_WINDOW_COUNT
-            && (self.has_spare_nodes || self.is_sole_outlier)
-            && !self.is_saturated
-        {
-            self.is_saturated = true;
-            tracing::warn!(
-                "this node is saturated without its leaderships, and sheds clients that have other endpoints"
-            );
         }
     }
 
@@ -364,7 +325,6 @@ impl SlownessMonitor {
             self.healthy_windows = self.healthy_windows.saturating_add(1);
             let required_windows = if self.is_cap_reached() { DISPLACEMENT_WINDOWS } else { self.recovery_windows };
             if self.healthy_windows >= required_windows && self.degradation.take().is_some() {
-                (self.is_saturated, self.queued_window_count) = (false, 0);
                 tracing::info!("this node is no longer degraded");
             }
         }

@@ -242,29 +242,6 @@ fn test_burst_degrades_only_the_shard_that_it_has_delayed() {
 }
 
 #[test]
-fn test_node_is_saturated_only_if_its_queue_outlasts_the_handoff() {
-    let queueing = Hardware { send_delay_ms: 80, ..HEALTHY };
-    for (node_count, other_count, window_count, is_expected) in
-        [(5, 0, 5, false), (5, 0, 8, true), (3, 0, 8, true), (8, 1, 8, true), (8, 2, 20, false)]
-    {
-        let mut mesh = Mesh::new(node_count);
-        let create_record = |index| NodeRecord {
-            degradation: (1..=other_count).contains(&index).then_some(Degradation::Cpu),
-            ..NodeRecord::from_id(NodeId(index as u64))
-        };
-        let nodes = (0..node_count).map(create_record).map(|node| (node.id, node)).collect();
-        mesh.monitors[0].apply_map(&ClusterMap { nodes, ..ClusterMap::default() }, NodeId(0));
-        mesh.run_windows(window_count, &[queueing]);
-        assert_eq!(mesh.run_windows(20, &[]).len(), 1);
-        let flags: Vec<_> = mesh.monitors.iter().map(SlownessMonitor::is_saturated).collect();
-        assert_eq!(flags[0], is_expected, "node_count={node_count}, window_count={window_count}");
-        assert!(!flags[1..].contains(&true));
-        mesh.run_windows(20, &[]);
-        assert!(!mesh.monitors[0].is_saturated());
-    }
-}
-
-#[test]
 fn test_repeated_deposition_degrades_a_node_within_the_cap() {
     let mut mesh = Mesh::new(3);
     assert!(!mesh.monitors[0].observe_depositions(0));

@@ -50,6 +50,35 @@ fn test_cluster_of_two_zones_survives_the_loss_of_either() {
     assert!(result.is_ok(), "known issue 131: result={result:?}");
 }
 
+/// The slow node gives up its groups, but every fifth request still has to cross its link.
+#[test]
+#[should_panic(expected = "known issue 540")]
+fn test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link() {
+    const NODE_COUNT: usize = 5;
+    const CLIENT_COUNT: usize = 20;
+    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    let slow_index = cluster.find_leader(table.0.root_group_id);
+    cluster.slow_link = Some((slow_index, Duration::from_millis(200)));
+    let mut clients: Vec<_> = (0..CLIENT_COUNT)
+        .map(|id| (id % NODE_COUNT, table.submit_put(&mut cluster, id % NODE_COUNT, id as u32, 0)))
+        .collect();
+    let mut waiting_counts = Vec::new();
+    for _ in 0..4_000 {
+        cluster.advance_time(Duration::from_millis(5));
+        waiting_counts.push(clients.iter().filter(|(gateway, _)| *gateway == slow_index).count());
+        for (id, (gateway, token)) in clients.iter_mut().enumerate() {
+            if cluster.take_response(*token).is_some() {
+                *gateway = (*gateway + 1) % NODE_COUNT;
+                *token = table.submit_put(&mut cluster, *gateway, id as u32, 0);
+            }
+        }
+    }
+    assert_ne!(cluster.find_leader(table.0.root_group_id), slow_index, "the slow node still leads");
+    let mean_waiting_count = waiting_counts[3_000..].iter().sum::<usize>() / 1_000;
+    assert!(mean_waiting_count < CLIENT_COUNT / 2, "known issue 540: mean_waiting_count={mean_waiting_count}");
+}
+
 fn create_large_put(cluster: &mut Cluster, table: &Table, id: u32) -> ClientRequest {
     let attributes = format!(r#"{{"id":{{"N":"{id}"}},"data":{{"S":"{}"}}}}"#, "x".repeat(390_000));
     let mut write = table.create_write(id, 0);

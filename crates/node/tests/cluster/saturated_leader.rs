@@ -80,38 +80,6 @@ fn test_leadership_does_not_keep_returning_to_a_node_with_a_long_reply_queue() {
     assert!(change_count <= MAX_LEADER_CHANGE_COUNT, "change_count={change_count}, successors={successors:?}");
 }
 
-/// The slow node gives up its groups, but every fifth request would still have to cross its link. The API sheds the
-/// requests that reach a saturated node, and their retries go to the next one.
-#[test]
-fn test_clients_in_rotation_do_not_collect_on_a_node_with_a_saturated_link() {
-    const NODE_COUNT: usize = 5;
-    const CLIENT_COUNT: usize = 20;
-    let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, 1, |_, _| {});
-    let table = Table::create_table(&mut cluster);
-    let slow_index = cluster.find_leader(table.0.root_group_id);
-    cluster.slow_link = Some((slow_index, Duration::from_millis(200)));
-    let mut clients: Vec<_> = (0..CLIENT_COUNT)
-        .map(|id| (id % NODE_COUNT, table.submit_put(&mut cluster, id % NODE_COUNT, id as u32, 0)))
-        .collect();
-    let mut waiting_counts = Vec::new();
-    for _ in 0..4_000 {
-        cluster.advance_time(Duration::from_millis(5));
-        waiting_counts.push(clients.iter().filter(|(gateway, _)| *gateway == slow_index).count());
-        for (id, (gateway, token)) in clients.iter_mut().enumerate() {
-            if cluster.take_response(*token).is_some() {
-                *gateway = (*gateway + 1) % NODE_COUNT;
-                if cluster.get_node(*gateway).is_saturated() {
-                    *gateway = (*gateway + 1) % NODE_COUNT;
-                }
-                *token = table.submit_put(&mut cluster, *gateway, id as u32, 0);
-            }
-        }
-    }
-    assert_ne!(cluster.find_leader(table.0.root_group_id), slow_index, "the slow node still leads");
-    let mean_waiting_count = waiting_counts[3_000..].iter().sum::<usize>() / 1_000;
-    assert!(mean_waiting_count < CLIENT_COUNT / 2, "mean_waiting_count={mean_waiting_count}");
-}
-
 /// The frames for the leader arrive at a fifth of their rate, and the verdicts of its peers are among them. So is its
 /// successor's acknowledgment, which would arrive after the timeout of the transfer.
 #[test]
