@@ -32,4 +32,14 @@ The changes of entries [1140](1140-the-cost-of-a-cold-read.md) and [1141](1141-t
 | Three pairs of 13 s | 4,008; 3,742; 3,735 | **3,442; 2,747; 2,646** |
 | Two pairs of 12 s, minutes later | 3,299; 3,061 | 3,373; 3,736 |
 
-The first three pairs alone would show a loss, and the next two a gain. A sync took 1.1 to 5.5 ms in these runs, against 0.5 ms in an earlier run that served 4,000 with a write p99 of 10.4 ms. The comparison needs an idle disk.
+The first three pairs alone would show a loss, and the next two a gain. A sync took 1.1 to 5.5 ms in these runs, against 0.5 ms in an earlier run that served 4,000 with a write p99 of 10.4 ms.
+
+Three further pairs of 13 s had 3,400 for each core, and also this entry's change:
+
+| | Without | With |
+| --- | --- | --- |
+| Served for each core | 3,256; 3,191; 3,405 | 3,395; 3,398; **136** |
+| Write p99, ms | 889; 1,090; 36 | 125; 26; **19,399** |
+
+The collapse of the last run is unexplained, and its nodes' logs were lost. The nodes used about one core in all, a sync took 1.3 ms, and the device served 29,000 reads a second for all programs.
+The machine's load average was about 150. Five more runs of that build served 2,781 to 3,408, and none collapsed. The comparison needs an idle machine.
