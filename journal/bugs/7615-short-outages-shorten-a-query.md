@@ -34,3 +34,5 @@ A shorter window would lower that cost, and would let outages shorten a Query's 
 
 **Tests.** `router/tests/scripted/pages.rs`. `test_outages_that_delay_every_reply_do_not_shorten_a_query` and the three after it failed before the fix. The earlier expected failure now passes on a gateway that has served a Query.
 On one that has just started, it remains as `test_outages_that_delay_every_reply_since_the_start_of_a_gateway_do_not_shorten_a_query`.
+
+The shortest round trip made a long Query fail without end while round trips varied ([751](7751-long-query-fails-while-round-trips-vary.md)).

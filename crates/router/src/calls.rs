@@ -11,6 +11,7 @@ use crate::flow::{Charge, FlowControl};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
 use crate::page_round_trips::PageRoundTrips;
+use crate::query_timeouts::QueryTimeouts;
 use crate::recovery_queue::{RecoveryQueue, is_recovery_try};
 use crate::round_trips::RoundTrips;
 use crate::slow_calls::{MIN_SLOW_DURATION, SlowCall, SlowCalls, find_table};
@@ -127,6 +128,7 @@ pub(crate) struct Calls {
     pub outages: Outages,
     pub round_trips: RoundTrips,
     pub page_round_trips: PageRoundTrips,
+    pub query_timeouts: QueryTimeouts,
     pub slow_calls: SlowCalls,
     pub completions: VecDeque<Completion>,
     pub retry_count: u64,
@@ -153,6 +155,7 @@ impl Calls {
             outages: Outages::default(),
             round_trips: RoundTrips::default(),
             page_round_trips: PageRoundTrips::default(),
+            query_timeouts: QueryTimeouts::default(),
             slow_calls: SlowCalls::default(),
             completions: VecDeque::new(),
             retry_count: 0,

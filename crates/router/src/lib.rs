@@ -16,6 +16,7 @@ mod leaders;
 mod operation;
 mod outages;
 mod page_round_trips;
+mod query_timeouts;
 mod read;
 mod recovery_queue;
 mod resolution;

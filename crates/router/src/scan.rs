@@ -5,13 +5,13 @@
 //!
 //! Applications often read only the first page of a small Query. So a Query ends early only if it is slow by itself, as
 //! over contended items, where a retry would be as slow. Time that it loses to an unavailable group, or to a
-//! transaction in doubt, does not count.
+//! transaction in doubt, does not count. Delayed replies count once they have made Queries fail repeatedly.
 
 use crate::addressing::{Resolver, Target};
 use crate::operation::{Step, Transition, convert_error};
 use coppicedb_model::{Direction, Item, KeyRange};
 use coppicedb_protocol::{
-    ClientResponse, GroupError, GroupRequest, GroupResponse, GroupResult, MonotonicTime, Page, ScanRequest,
+    ClientResponse, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, MonotonicTime, Page, ScanRequest,
 };
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,15 +28,6 @@ const MIN_EMPTY_RANGE_COUNT: usize = 4;
 /// One round of that search has as many requests as there were empty ranges before it, up to this number.
 const MAX_SEARCH_WIDTH: usize = 256;
 
-/// Returns the part of `round_trip` that the reply with `items` would also have taken without an outage.
-fn estimate_round_trip(step: &mut Step<'_>, request: &GroupRequest, items: &[Item], round_trip: Duration) -> Duration {
-    let targets = Resolver { routes: &step.calls.routes, map: step.map }.resolve_request(request);
-    let Some(&Target::Group(group_id)) = targets.first() else { return Duration::ZERO };
-    let size_bytes = items.iter().map(Item::get_size_bytes).sum();
-    let median = step.calls.round_trips.get_median();
-    step.calls.page_round_trips.record_reply(step.now, group_id, size_bytes, round_trip, median).min(MAX_ROUND_TRIP)
-}
-
 pub(crate) struct Scan {
     items: Vec<Item>,
     /// The range and the limits that are left.
@@ -46,6 +37,13 @@ pub(crate) struct Scan {
     required_work: Duration,
     /// The time that the answered requests would have taken without outages.
     work: Duration,
+    /// The rest of their time, which either outages or varying round trips have caused.
+    delay: Duration,
+    is_delay_counted: bool,
+    /// It is set only for a Query of several requests.
+    first_group_id: Option<GroupId>,
+    reply_count: u32,
+    started_at: MonotonicTime,
     /// The time of the latest result, or of the start.
     progress_at: MonotonicTime,
     empty_range_count: usize,
@@ -63,6 +61,11 @@ impl Scan {
             deadline,
             required_work: Duration::ZERO,
             work: Duration::ZERO,
+            delay: Duration::ZERO,
+            is_delay_counted: false,
+            first_group_id: None,
+            reply_count: 0,
+            started_at: step.now,
             progress_at: step.now,
             empty_range_count: 0,
             searched_ranges,
@@ -81,9 +84,46 @@ impl Scan {
             self.work += duration.min(*execution_duration);
             // The requests of a search overlap, so `duration` is not their round trip.
             if remainder.is_some() && self.searched_ranges.is_empty() {
-                self.work += estimate_round_trip(step, &request, items, duration.saturating_sub(*execution_duration));
+                self.add_round_trip(step, &request, items, duration.saturating_sub(*execution_duration));
             }
         }
+        self.reply_count += u32::from(result.is_ok() && self.searched_ranges.is_empty());
+        let transition = self.advance_page(step, request, result);
+        if let Transition::Respond(response) = &transition {
+            self.record_outcome(step, response.is_ok());
+        }
+        transition
+    }
+
+    /// Divides `round_trip` into the part that the reply with `items` would also have taken without an outage, and the rest.
+    fn add_round_trip(&mut self, step: &mut Step<'_>, request: &GroupRequest, items: &[Item], round_trip: Duration) {
+        let targets = Resolver { routes: &step.calls.routes, map: step.map }.resolve_request(request);
+        let Some(&Target::Group(group_id)) = targets.first() else { return };
+        if self.first_group_id.is_none() {
+            self.first_group_id = Some(group_id);
+            self.is_delay_counted = step.calls.query_timeouts.has_repeated_timeouts(step.now, group_id);
+        }
+        let size_bytes = items.iter().map(Item::get_size_bytes).sum();
+        let median = step.calls.round_trips.get_median();
+        let usual_part = step.calls.page_round_trips.record_reply(step.now, group_id, size_bytes, round_trip, median);
+        self.work += usual_part.min(MAX_ROUND_TRIP);
+        self.delay += round_trip.min(MAX_ROUND_TRIP).saturating_sub(usual_part);
+    }
+
+    /// A page that ends early only because of `delay` counts as a timeout too, so that the next Query does not fail.
+    fn record_outcome(&self, step: &mut Step<'_>, has_page: bool) {
+        let Some(group_id) = self.first_group_id else { return };
+        let depends_on_delay = self.work < self.required_work && self.work + self.delay >= self.required_work;
+        if self.is_deadline_near(step) {
+            if depends_on_delay && (!has_page || self.is_delay_counted) {
+                step.calls.query_timeouts.record_timeout(step.now, group_id, self.started_at, self.reply_count);
+            }
+        } else if has_page {
+            step.calls.query_timeouts.record_completion(group_id, self.reply_count);
+        }
+    }
+
+    fn advance_page(&mut self, step: &mut Step<'_>, request: GroupRequest, result: GroupResult) -> Transition {
         match (request, result) {
             (GroupRequest::Scan(request), result) if !self.searched_ranges.is_empty() => {
                 self.handle_search_result(step, request, result)
@@ -123,11 +163,16 @@ impl Scan {
     }
 
     fn has_required_work(&self) -> bool {
-        self.work >= self.required_work
+        let counted_delay = if self.is_delay_counted { self.delay } else { Duration::ZERO };
+        self.work + counted_delay >= self.required_work
+    }
+
+    fn is_deadline_near(&self, step: &Step<'_>) -> bool {
+        step.now + DEADLINE_MARGIN >= self.deadline
     }
 
     fn should_end_early(&self, step: &Step<'_>) -> bool {
-        self.has_required_work() && step.now + DEADLINE_MARGIN >= self.deadline
+        self.has_required_work() && self.is_deadline_near(step)
     }
 
     fn read_range(&self, step: &mut Step<'_>, deadline: MonotonicTime) -> Transition {

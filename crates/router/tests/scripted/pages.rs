@@ -218,6 +218,43 @@ fn test_query_ends_with_the_items_so_far_once_its_links_have_stayed_slow() {
     assert_eq!(item_counts, [None, None, Some(10), Some(10)]);
 }
 
+/// Each group has prompt replies among slow ones, and their sum exceeds the deadline.
+fn list_varying_round_trips_ms() -> Vec<u64> {
+    [0, 180, 60, 120].repeat(20)
+}
+
+#[test]
+fn test_query_ends_with_the_items_so_far_after_two_timeouts_while_round_trips_vary() {
+    for idle_ms in [0, 60_000] {
+        let mut fixture = create_used_gateway();
+        let item_counts = [(); 20].map(|()| {
+            fixture.advance_time(idle_ms);
+            count_query_items(&mut fixture, &list_varying_round_trips_ms())
+        });
+        assert_eq!(item_counts[..2], [None; 2], "idle_ms={idle_ms}");
+        assert_eq!(item_counts[2..], [Some(34); 18], "idle_ms={idle_ms}");
+    }
+}
+
+#[test]
+fn test_outages_do_not_shorten_a_query_after_round_trips_have_stopped_varying() {
+    let mut fixture = create_used_gateway();
+    for _ in 0..3 {
+        count_query_items(&mut fixture, &list_varying_round_trips_ms());
+    }
+    assert_eq!(count_query_items(&mut fixture, &[]), Some(RANGE_COUNT.into()));
+    assert_eq!(count_query_items(&mut fixture, &[650; 6]), Some(RANGE_COUNT.into()));
+}
+
+#[test]
+fn test_timeouts_at_single_outages_do_not_shorten_a_later_query() {
+    let mut fixture = create_used_gateway();
+    for _ in 0..3 {
+        assert_eq!(count_query_items(&mut fixture, &[0, 0, 0, 6_000]), None);
+    }
+    assert_eq!(count_query_items(&mut fixture, &[650; 6]), Some(RANGE_COUNT.into()));
+}
+
 /// These are the replies of a link that has always been slow, on which no retry would be complete.
 #[test]
 #[should_panic(expected = "known issue 615")]
