@@ -21,3 +21,5 @@
 **Test.** `test_haproxy_tries_no_stopped_node_while_the_last_one_fails_its_health_check`, with TLS. It fails with the previous file.
 
 **Cost.** Each node gets two more handshakes a second from each proxy.
+
+A later test showed that this fix answered 503 during a pause ([752](7752-haproxy-answers-503-during-a-pause.md)).

@@ -256,6 +256,29 @@ def test_haproxy_tries_no_stopped_node_while_the_last_one_fails_its_health_check
         server.shutdown()
 
 
+def test_haproxy_holds_requests_while_all_nodes_are_paused(tls_cluster, tmp_path):
+    class HealthyNode(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
+        def do_POST(self):
+            self.rfile.read(int(self.headers["content-length"]))
+            self.do_GET()
+
+    with create_mock_node(tls_cluster, HealthyNode) as server, ThreadPoolExecutor(6) as executor:
+        # Until the server runs, only the kernel accepts its connections, as for a paused process.
+        server.socket.listen(1024)
+        with start_proxy("haproxy", tls_cluster, tmp_path, [f"127.0.0.1:{server.server_port}"] * 3) as client:
+            responses = []
+            for _ in range(6):
+                responses.append(executor.submit(client.list_tables))
+                time.sleep(0.5)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            assert [response.result()["ResponseMetadata"]["HTTPStatusCode"] for response in responses] == [200] * 6
+        server.shutdown()
+
+
 def test_signature_error_names_a_changed_host_header(tls_cluster, tmp_path):
     with (
         start_proxy(
