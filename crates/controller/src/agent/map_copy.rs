@@ -14,6 +14,7 @@ use crate::versioned_map::{BOOTSTRAP_VERSION, MapDelta, VersionedMap};
 use crate::{AgentOutput, LocalNode};
 use coppicedb_protocol::{
     ClusterMap, DecodeError, MapPosition, MonotonicTime, NodeId, NodeState, PeerAddress, decode, encode,
+    format_shard_address, parse_shard_address,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -334,6 +335,18 @@ impl Agent {
         {
             self.copy.moved_nodes.insert(node_id, (node.peer_address.clone(), address.clone()));
             self.publish_map(now);
+        }
+    }
+
+    /// Without a controller, the map keeps the previous address of a moved process, where its shards would be queried.
+    pub(super) fn observe_own_addresses(&mut self, now: MonotonicTime) {
+        let map = self.get_map().clone();
+        let own_address = self.config.node.peer_address.clone();
+        let Some(own) = map.nodes.get(&self.config.node.id) else { return };
+        for shard in map.nodes.values().filter(|node| node.process_id == own.process_id) {
+            let shard_index = parse_shard_address(&shard.peer_address).1;
+            let address = format_shard_address(parse_shard_address(&own_address).0, shard_index);
+            self.observe_address(now, shard.id, &address);
         }
     }
 

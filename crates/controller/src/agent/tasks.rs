@@ -63,6 +63,9 @@ impl Agent {
     /// Starts `request`. It gets exactly one [`AgentOutput::AdminResponse`]. `request_id` is unique among the requests
     /// in progress.
     pub fn handle_admin_request(&mut self, now: MonotonicTime, request_id: u64, request: AdminRequest) {
+        if request != AdminRequest::Health && !self.is_controller_reachable(now) {
+            self.observe_own_addresses(now);
+        }
         let step = if request != AdminRequest::Health && self.tasks.by_request_id.len() >= MAX_TASK_COUNT {
             Err(AdminError::Unavailable(format!("the limit of {MAX_TASK_COUNT} concurrent admin requests is reached")))
         } else {

@@ -395,6 +395,23 @@ fn test_last_node_can_be_recovered_after_a_reboot_that_follows_the_removals() {
 }
 
 #[test]
+fn test_last_node_can_be_recovered_after_its_disk_has_moved_to_a_new_address() {
+    let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..8, 1);
+    cluster.advance_time(SECOND);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    cluster.crash_node(0);
+    cluster.add_node();
+    cluster.crash_node(3);
+    cluster.disks.swap(0, 3);
+    cluster.start_node(3);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 3, node_id));
+    recover_groups(&mut cluster, 3, true).unwrap();
+    table.assert_values(&mut cluster, 3, 0..8, 1);
+}
+
+#[test]
 fn test_trusted_disk_ends_the_wait_for_a_join_address_that_is_no_node_of_the_map() {
     let (mut cluster, table) = recover_last_node();
     cluster.configs[0].join_addresses.push(create_address(9));
