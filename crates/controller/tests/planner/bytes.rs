@@ -129,3 +129,41 @@ fn test_growth_never_raises_the_load_of_the_busiest_leader() {
         });
     }
 }
+
+/// Fails one of 102 nodes, whose groups have about 5.6 GiB each. Returns the groups of which it is still a member
+/// after 10 minutes.
+fn list_unrepaired_groups(capacity_bytes: u64) -> Vec<GroupId> {
+    let mut model = Model::new(1, 102, 3);
+    model.converge_placement();
+    fill_groups(&mut model, Leaf::new(1.0, LEAF_BYTES), 120);
+    let capacities = model.map.nodes.keys().map(|&node_id| (node_id, capacity_bytes)).collect();
+    run_with_volumes(&mut model, 10, &capacities);
+
+    // By the planner's own margins, the other volumes of the zone together have space for twice the lost bytes.
+    let lost_id = model.map.groups[&GroupId(1)].members[1];
+    let mut item_bytes = measure_item_bytes(&model);
+    let lost_bytes = item_bytes.remove(&lost_id).unwrap();
+    item_bytes.retain(|node_id, _| model.map.nodes[node_id].zone == model.map.nodes[&lost_id].zone);
+    let max_item_bytes = (0.85 * capacity_bytes as f64 / (1.1 * AMPLIFICATION)) as u64;
+    let spare_bytes: u64 = item_bytes.values().map(|&size_bytes| max_item_bytes.saturating_sub(size_bytes)).sum();
+    assert!(spare_bytes >= 2 * lost_bytes, "spare_bytes={spare_bytes}, lost_bytes={lost_bytes}");
+
+    model.set_state(lost_id, NodeState::Down, true);
+    for group in model.map.groups.values().filter(|group| group.members.contains(&lost_id)) {
+        model.observations.groups.get_mut(&group.id).unwrap().is_healthy = false;
+    }
+    run_with_volumes(&mut model, 10, &capacities);
+    model.list_data_groups().filter(|group| group.members.contains(&lost_id)).map(|group| group.id).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue 792")]
+fn test_group_that_fits_on_no_volume_is_repaired_if_its_zone_has_space() {
+    let group_ids = list_unrepaired_groups(30 << 30);
+    assert!(group_ids.is_empty(), "known issue 792: group_ids={group_ids:?}");
+}
+
+#[test]
+fn test_group_that_fits_on_a_volume_is_repaired() {
+    assert_eq!(list_unrepaired_groups(40 << 30), []);
+}

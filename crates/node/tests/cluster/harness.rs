@@ -28,6 +28,8 @@ struct Process {
     checkpoint_worker: CheckpointWorker,
     started_at: MonotonicTime,
     seed: u64,
+    /// The end of the last turn, if `Cluster::scan_duration` is set. No turn starts earlier.
+    busy_until: MonotonicTime,
 }
 
 pub struct Cluster {
@@ -48,6 +50,8 @@ pub struct Cluster {
     pub link_bytes_per_second: f64,
     /// A node, and the bytes per second of its outgoing link, on which all its frames share one unbounded queue.
     pub capped_sender: Option<(usize, f64)>,
+    /// The time for which each range read of a store occupies its node's thread. Otherwise turns take no time.
+    pub scan_duration: Option<Duration>,
     /// Otherwise each node starts with a wall clock time of its own, which is the same at every start.
     pub has_correct_clocks: bool,
     /// The reply to a mutated frame can have any address.
@@ -103,6 +107,7 @@ impl Cluster {
             slow_link: None,
             link_bytes_per_second: f64::INFINITY,
             capped_sender: None,
+            scan_duration: None,
             has_correct_clocks: false,
             allows_unknown_addresses: false,
             failures: Vec::new(),
@@ -145,7 +150,14 @@ impl Cluster {
             Duration::from_secs(1_000 * index as u64)
         };
         let node = Node::open(config, storage, recovery, MonotonicTime(0), unix_time, seed).unwrap();
-        self.processes[index] = Some(Process { node, log_worker, checkpoint_worker, started_at: self.now, seed });
+        self.processes[index] = Some(Process {
+            node,
+            log_worker,
+            checkpoint_worker,
+            started_at: self.now,
+            seed,
+            busy_until: MonotonicTime(0),
+        });
     }
 
     /// Starts a node with an empty disk and the settings of node 0.
@@ -299,7 +311,8 @@ impl Cluster {
     fn run_next_turn(&mut self, end: MonotonicTime) -> bool {
         let timers = self.processes.iter().enumerate().filter_map(|(index, process)| {
             let process = process.as_ref()?;
-            Some((process.started_at + (process.node.get_next_deadline() - MonotonicTime(0)), index))
+            let due_at = process.started_at + (process.node.get_next_deadline() - MonotonicTime(0));
+            Some((due_at.max(process.busy_until), index))
         });
         let next_event = self.events.first_key_value().map(|(&(time, _), &(index, _))| (time, index));
         let Some((time, index)) = timers.chain(next_event).min().filter(|&(time, _)| time <= end) else { return false };
@@ -358,7 +371,11 @@ impl Cluster {
     }
 
     pub fn finish_turn(&mut self, index: usize) {
-        let Some(process) = &mut self.processes[index] else { return };
+        let Some(process) = self.processes[index].as_mut().filter(|process| process.busy_until <= self.now) else {
+            return;
+        };
+        let count_scans = |node: &Node| node.get_metrics().storage.scan_count;
+        let previous_scans = self.scan_duration.map(|duration| (duration, count_scans(&process.node)));
         let mut output = Output::default();
         if let Err(error) = process.node.finish_turn(MonotonicTime(self.now.0 - process.started_at.0), &mut output) {
             assert!(output.frames.is_empty() && output.responses.is_empty(), "error={error}");
@@ -366,6 +383,9 @@ impl Cluster {
             return self.crash_node(index);
         }
         self.max_turn_bytes = self.max_turn_bytes.max(output.frames.iter().map(|(_, frame)| frame.len()).sum());
+        if let Some((scan_duration, previous_count)) = previous_scans {
+            process.busy_until = self.now + scan_duration * (count_scans(&process.node) - previous_count) as u32;
+        }
         for (address, frame) in output.frames {
             let find_shard = || self.configs.iter().position(|config| config.peer_address == address);
             let Some(receiver) = address.parse().ok().or_else(find_shard) else {

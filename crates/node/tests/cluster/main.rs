@@ -1,5 +1,6 @@
 //! Tests of whole nodes in one process.
 
+mod abandoned_tries;
 mod admin_tables;
 mod bandwidth;
 mod bulk;

@@ -1,0 +1,32 @@
+# Bug 790: a saturated leader executes reads that their gateways have abandoned
+
+**Found by** the verification of 3 TB on 500 two-core machines (commit 2c6fa5a9), after five machines had been destroyed. This bug is open.
+
+**Symptom.** Each of 495 gateways had 32 cold Queries of about 150 KB in flight. All collected on the two groups that one machine led, each of which had lost a member. That machine lost about 35% of its CPU to its host, and was not degraded.
+It executed about 250 scans/s with a turn delay of 4 to 5 s, but nearly every Query ended with `ThrottlingException`. After a restart of the node, the two new leaders each did about 1,000 reads/s, and the sampled Queries still timed out 30 s later.
+The run was ended there, seven minutes into the verification.
+
+**Cause.** A leader whose queue exceeds the try timeout of 2.5 s does almost only useless work:
+
+1. A read carries the remaining time of its call, which is up to 5 s, and not that of its try. `DeferredRequests` is an unbounded FIFO queue, so the leader executes each try that has waited for less than that time. This fits the measured turn delay.
+2. The gateway abandons the try after 2.5 s and appends another to the same queue. `handle_late_reply` discards the answer to a client's request.
+3. Only an accepted reply reports the queueing delay, so the gateway neither shrinks its window nor pauses.
+4. No window is below four calls. With 495 gateways that is 1,980 calls for each group, and the machine served 625 in 2.5 s.
+
+**Test.** In `crates/node/tests/cluster/abandoned_tries.rs`, 21 gateways query one item of a group that has lost one of its three nodes. Each scan takes 50 ms of the leader's thread, so it can return 400 pages in the measured 20 s. It is saturated in all three tests.
+
+| Clients | Try timeout | Turn delay | Pages |
+| --- | --- | --- | --- |
+| 84 (expected to fail) | 2.5 s | 2.3 to 4.0 s | 14 |
+| 42 (control) | 2.5 s | 1.9 s | 400 |
+| 84 (control) | 5 s | 4.0 s | 400 |
+
+**The test does not show** why the machine was not degraded. The test's leader has only one peer, whose verdict is not enough. Nor does it show why the new leaders did not recover, although their rate sufficed for one try of each call. Part 2 can double the tries.
+The test also lacks the pauses that gateways make above 64 nodes, but those need an accepted reply.
+
+**Wrong models.** With 21 data nodes and no failure, the leadership kept moving, and the clients got their pages. A cost for each sent byte instead of each scan gave replies in waves, and no standing queue.
+
+**Release 0.2.0** (7cf37bb3) has the same mechanism, by reading: the same queue, flow control, try timeout and deadline of a read. Requests are deferred from 65 nodes on. [Bug 510](7510-leadership-returns-to-a-saturated-node.md) was found under the same load, but there the leadership kept changing.
+
+**Likely fix, not tried.** The leader refuses a deferred read with `Overloaded` once it has waited for a fraction of the try timeout. That costs no scan, keeps the other replies in time, and reports the delay to the gateway.
+A gateway should also accept the late answer to a read, and pause after a timeout. A longer try timeout only moves the threshold.
