@@ -113,3 +113,25 @@ fn test_cold_leaves_move_without_a_viral_range_or_at_the_command_of_an_operator(
     send_plan(&mut cluster, &[125.0; 24], true).unwrap();
     assert_eq!(cluster.counters.aborted_migration_count, 0);
 }
+
+/// The range has no cold leaf, so its migration continues. The controller plans no move for load that is migrating, and
+/// one destination receives all of it.
+#[test]
+#[should_panic(expected = "known issue 791")]
+fn test_range_that_goes_viral_during_its_migration_can_be_divided() {
+    let mut cluster = Cluster::new();
+    cluster.map.settings.migration_rate = 1 << 20;
+    let item = Item::from_json(&format!(r#"{{"text":{{"S":"{}"}}}}"#, "x".repeat(ITEM_BYTES))).unwrap();
+    for index in 0..80 {
+        let action = WriteAction { kind: WriteKind::Put(item.clone()), condition: None };
+        cluster.write_item(ItemWrite { action, ..create_put(&create_key("guild", index * (u32::MAX / 80)), 0) });
+    }
+    run_traffic(&mut cluster, 200, 3);
+    send_plan(&mut cluster, &[400.0], false).unwrap();
+    run_traffic(&mut cluster, 3_000, 10);
+
+    let summary = cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now));
+    let (load, remaining_load) = (summary.get_load(), summary.get_remaining_load());
+    assert!(load > 2_400.0, "load={load}");
+    assert!(remaining_load > load / 2.0, "known issue 791: load={load:.0}, remaining_load={remaining_load:.0}");
+}

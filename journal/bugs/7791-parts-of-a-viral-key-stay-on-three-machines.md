@@ -1,0 +1,56 @@
+# Parts of a viral key stayed on three machines
+
+**Open. The cause is not established.** Found by the run on 500 machines with 3 TB, on commit 2c6fa5a9.
+
+**Symptom.** 3.9% of the requests of the `viral` phase failed or were dropped, against 0.10% in [entry 1002](../decisions/1002-terabytes-on-a-thousand-machines.md). Each commit ran once.
+Up to 104,000 calls failed in a second during the rise, and 11,000-23,000 from second 22 to 36. The hottest machine had 15,900, 9,800 and 11,100 writes/s in seconds 16, 23 and 32, where the mean was 700-900.
+It had 1,100 in second 40, but the key's share of the writes falls from second 35. No check was violated.
+
+## What the records show
+
+| In the phase's 50 s | Store reads, thousands | Logged, MB | Sent, MB | Splits | Finished migrations | Aborted | Leader transfers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The median machine | 64 | 291 | 448 | 0 | 0 | 0 | 0 |
+| Machine 63, probably the key's first owner | 188 | 355 | 997 | 18 | 42 | 0 | 0 |
+| Machine 85 | 439 | 828 | 2,073 | 20 | **2** | 2 | 0 |
+| Machine 238 | 375 | 859 | 1,822 | 15 | **3** | 0 | 0 |
+| Machine 322 | 360 | 712 | 1,602 | 12 | **2** | 0 | 0 |
+
+Most of the key was spread: 68 machines finished five or more migrations. Three machines did far more work than any other, and finished only two or three.
+None of the three transferred a group or ended the phase degraded, and the host stole 10-13% of their time, against a median of 10%. Machines 85 and 238 had over 8 GB of free disk space.
+
+The records are totals for the phase, without plans or ranges. They do not show whether the three were hot together or in turn, nor why they moved so little.
+
+## Is it a regression?
+
+No evidence points to one, but two single runs cannot exclude it.
+
+- The load planner, the flow control, and the selection, pacing and suspension of migrations are the same as in d2a96c36, which recorded entry 1002. That run's own commit, 436c0b15, is not in the history.
+- The changes of [entry 1160](../decisions/1160-saturated-machines.md) move leaderships, and the three machines gave none away.
+- The earlier run also had pending migrations, and its viral key also followed a zone outage.
+- In the simulator, the failures differ between seeds by a factor of over 1,000 on every commit, and the newest has the lowest medians.
+
+| Commit | Failed requests with seeds 0-5, of about 260,000 | Seconds until no node was hot, of 18 |
+| --- | --- | --- |
+| d2a96c36 | 97; 15; 5,739; 2,782; 7,222; 15,948 | 10.5; 12.5; 18; 15; 15; 13.5 |
+| 6cb107bd | 70,410; 474; 2,985; 281; 1,192; 45 | 18; 13.5; 16.5; 12; 12.5; 12 |
+| 1588f416 | 28; 961; 43,725; 68; 70; 195 | 11; 7; 11; 13; 11; 11.5 |
+
+```sh
+coppicedb-sim scale --nodes 130 --leaves-per-node 5 --write-rate 10 --split-write-rate 500 --network-latency-us 20000 \
+    --slow-connection-percent 0 --start-seconds 2 --load-seconds 6 --surges viral-key --surge-item-bytes 400 --surge-seconds 18 \
+    --skip inspection,controller-down,partial-partition,machine-loss,overload,zone-loss,cold-start --seed 2
+```
+
+These runs have little data, and do not run the code of real connections. The simulator has no setting for a backlog of migrations, so that was not varied.
+
+## Two weaknesses
+
+1. **A range that goes viral during its migration is not divided**, unless it has large, cold leaves ([entry 1012](../decisions/1012-viral-ranges-beside-cold-leaves.md)). Its load counts as moved, so the controller plans nothing for it, and one destination receives it all.
+   That would explain a hot machine with few migrations, but the records do not prove that it happened.
+2. **A saturated owner understates its load, so the first plan can be too narrow.** In a trace of seed 2 on 1588f416, the only plan for the first owner had six destinations, for a reported load of 263 while over 3,000 viral writes/s were offered.
+   Its migrations took up to 4.6 s. Five destinations then had 2,500-3,900 and needed a second round. Their plans had 9-19 destinations, which does not resemble the three machines.
+
+**Test.** `test_range_that_goes_viral_during_its_migration_can_be_divided` is expected to fail, and shows the first weakness: after 10 s, none of a load of 3,200 is available to a plan.
+
+**Next steps.** The load test should record the hottest machine and its migrations in every second. A source could abort a migration whose load has multiplied, but each abort loses a copy, so that needs a limit.
