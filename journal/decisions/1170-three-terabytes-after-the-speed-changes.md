@@ -69,7 +69,7 @@ Each is a single run on other machines. The hosts took 11% of the CPU during `ho
 
 - **The verification stalled ([bug 790](../bugs/7790-leader-executes-abandoned-reads.md)).** Its 15,840 concurrent Queries collected on two groups that one slow machine led, and its replies came after the gateways had given up.
   A restart of that node moved the groups to two others, whose Queries still timed out. We ended the run after seven minutes of that phase, to keep the machine time for [entry 1171](1171-the-final-speed-measurements.md).
-- **The viral key (bug 791)** kept a machine at 10,000 to 16,000 writes/s for half a minute. Over 1% of the requests failed in every second from 10 to 47.
+- **The viral key ([bug 791](../bugs/7791-parts-of-a-viral-key-stay-on-three-machines.md))** kept a machine at 10,000 to 16,000 writes/s until its load fell, from second 35. Over 1% of the requests failed in every second from 10 to 47.
 - **The silent zone** again left a group without a quorum, and an intent lived for 49 s. Nine groups were still under-replicated from the fill when it began. The pause after the fill was half as long as in entry 1002.
 - **The repair had not ended** seven minutes after the loss. `status` said that five groups fitted on no node of their zone, whose disks were two thirds full ([bug 792](../bugs/7792-repair-waits-although-the-zone-has-space.md)).
 - **Disks.** Six became full during the run, and the fullest reached 24.6 GB.
