@@ -349,6 +349,30 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1042](decisions/1042-fleet-targets-on-the-native-store.md) The targets for splits, outages and copies on the native store
 - [1100](decisions/1100-what-the-fixes-of-format-10-cost.md) What the fixes of format 10 cost
 
+## The speed of the main job in format 10
+
+- [1110](decisions/1110-the-order-of-a-turn.md) The order of a turn
+- [1111](decisions/1111-keeping-work-off-the-cpu-of-a-shard.md) Keeping work off the CPU of a shard
+- [1112](decisions/1112-the-fixed-cost-of-a-turn.md) The fixed cost of a turn
+- [1120](decisions/1120-connection-state.md) The state of a connection, and the processor's cache
+- [1121](decisions/1121-shared-block-pools.md) Blocks that one thread allocates and another frees
+- [1122](decisions/1122-idle-heaps.md) Idle threads kept the memory that cost a node its huge pages
+- [1123](decisions/1123-input-buffers.md) A connection holds only the bytes of its request
+- [1130](decisions/1130-lookups-of-the-leader.md) The lookups of a leader beyond memory
+- [1131](decisions/1131-delegated-commits.md) Delegated commits for a hot item with a feed
+- [1132](decisions/1132-the-cost-of-feeds.md) What an index and a stream cost the main job
+- [1140](decisions/1140-the-cost-of-a-cold-read.md) The cost of a cold read
+- [1141](decisions/1141-table-files-without-truncation.md) Table files without a truncation
+- [1142](decisions/1142-stalls-with-data-in-memory.md) Stalls with the data in memory
+- [1143](decisions/1143-prefetches-under-overload.md) Prefetches under overload
+- [1150](decisions/1150-where-the-tail-waits.md) Where the slowest requests of the recommended cluster wait
+- [1151](decisions/1151-write-intervals-for-each-link.md) A write interval for each link
+- [1152](decisions/1152-the-recommended-cluster-again.md) The recommended cluster, with a write interval for each link
+- [1160](decisions/1160-saturated-machines.md) One saturated machine
+- [1170](decisions/1170-three-terabytes-after-the-speed-changes.md) Three terabytes after the speed changes
+- [1171](decisions/1171-the-final-speed-measurements.md) The final speed measurements
+- [1180](decisions/1180-what-a-stream-of-both-images-costs.md) What a stream of both images costs the recommended cluster
+
 ## Bugs
 
 Each has its finder, its cause, its fix or the reason for none, and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
@@ -763,3 +787,14 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [730](bugs/7730-slow-consumer-of-the-simulator.md) A consumer of the simulator was too slow for its phase
 - [711](bugs/7711-rollback-to-an-unfinished-repair-is-refused.md) A correct rollback is refused if its snapshots have an unfinished repair
 - [741](bugs/7741-follower-deletes-intact-stores.md) A follower deletes intact stores while another program fills its volume
+- [603](bugs/7603-update-is-validated-against-a-stale-item.md) An update was validated against an item that lacked an acknowledged transaction
+- [686](bugs/7686-index-reports-a-false-warm-throughput.md) A global index reported a warm throughput that it did not have
+- [750](bugs/7750-bench-hides-stream-lag.md) `coppice bench` reported a stream lag of 0 ms after failovers
+- [751](bugs/7751-long-query-fails-while-round-trips-vary.md) A long Query failed at every retry while round trips varied
+- [752](bugs/7752-haproxy-answers-503-during-a-pause.md) The shipped `haproxy.cfg` answered 503 while the nodes were paused
+- [753](bugs/7753-recovery-of-a-moved-survivor.md) `recover-group` was refused on a survivor that had moved
+- [770](bugs/7770-reply-through-a-stopped-relay.md) A reply through a stopped relay costs 2.5 s if its request went directly
+- [780](bugs/7780-new-shards-flood-one-group.md) The new shards of a busy stream flood one group
+- [790](bugs/7790-leader-executes-abandoned-reads.md) A saturated leader executes reads that their gateways have abandoned
+- [791](bugs/7791-parts-of-a-viral-key-stay-on-three-machines.md) Parts of a viral key stayed on three machines
+- [792](bugs/7792-repair-waits-although-the-zone-has-space.md) A repair waits for one volume with enough space, although its zone has plenty

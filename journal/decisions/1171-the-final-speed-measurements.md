@@ -1,5 +1,30 @@
 # The final speed measurements
 
+## Data at ten times the memory
+
+Plain release builds of 7cf37bb3 and ca7d226d ran alternately on six cores and one disk of an idle AMD EPYC VM, with `--memory 384MB --direct-io`, 3.8 GB of `purlane --variant new-keys`, and the later build's generator.
+A driver called `measure_rate` of `rate_in_limit.py`: a closed loop of 10 s, probes of 6 s, and then runs of 60 s in steps of about 6%, beginning at that build's previous best rate. The two builds of `make optimized` would have taken too long.
+Rates are item writes/s for each core. Every run was verified, and no request failed.
+
+| Build, in order | Runs of 60 s: rate, and write p99 in ms; bold is not in limit | Peak | CPU for a request at the peak, us | Peak resident MiB | The host delayed the CPUs for, s |
+| --- | --- | --- | --- | --- | --- |
+| 7cf37bb3 | 2,487: 9.7 | 4,296 | 103 | 394 | 2.1 |
+| ca7d226d | 3,531: 8.0; 3,743: 6.7 | 5,274 | 84 | 354 | 0.7 |
+| 7cf37bb3 | 2,487: 7.3; **2,636: 10.2** | 4,443 | 101 | 386 | 1.3 |
+| ca7d226d | 3,644: 9.8; **3,863: 10.3** | 5,310 | 86 | 372 | 1.1 |
+| 7cf37bb3 | 2,487: 10.0; **2,636: 17.4** | 4,979 | 90 | 383 | 34 |
+| ca7d226d | **3,018: 200; 2,535: 62** | 4,023 | 88 | 379 | 2.6 |
+
+**The targets are missed.** The ratios are 1.51, 1.47 and none, against 1.5, and no run reached 4,200. In limit, a request made 0.63 to 0.65 disk reads, and a replica wrote 4.9 to 5.2 bytes for a logical byte. No run lasted 15 minutes.
+
+**The last run is unexplained.** Its fill took 93 s instead of 60 and its verification 85 s instead of 55, its merges had not ended 30 s after the fill, and a request made 0.8 disk reads. That fits a slower disk, but a sync took only 0.6 to 0.9 ms, and no run followed as a control.
+[Entry 1143](1143-prefetches-under-overload.md) has another unexplained run, so a defect of the store's changes is not excluded.
+
+The gains that entries 1110 to 1143 measured one by one add up to about 15%, which matches the peak. The rate in limit rose by more. The fewer disk stalls of [entry 1141](1141-table-files-without-truncation.md) may explain that, but no run has separated them.
+
+**What stands in the way.** In limit, a request still takes 117 to 122 us, against a roofline of 43. A turn has a fixed cost of 92 us with no large part ([entry 1112](1112-the-fixed-cost-of-a-turn.md)), and the p99 leaves its limit at 70% of the peak.
+A rate of 4,200 thus needs a peak of 6,000. With this little memory, the item cache has only 25 to 59 MB.
+
 ## The recommended cluster
 
 **Question.** Does the final build meet the targets of [entry 951](951-the-recommended-cluster.md) in three verified runs of 60 s, alternating with 7cf37bb3? The runs of [entry 1152](1152-the-recommended-cluster-again.md) were shorter and fewer.
@@ -25,4 +50,4 @@ The closed loop was lower in two pairs of three, so a cost of the longer write i
 
 The same machines then ran 1588f416 at 60,000 item writes/s for 45 s, with a keys-only index and a stream of both images, to check the fix of [bug 780](../bugs/7780-new-shards-flood-one-group.md).
 They served 59,500, three calls failed, and the run was verified. Consumers read 192 shards with a lag of 0.9 s at the median and 3.3 s at p99. GetItem's p99 was **1.3 s**, and one node's stream once lagged by 26 s.
-The build without the fix was not run at that rate, so the fix's own effect is unknown.
+No node made more than 11 of the 128 promotions, where one had made 64, so the shards were spread first. The build without the fix was not run at that rate.
