@@ -25,6 +25,18 @@ The gains that entries 1110 to 1143 measured one by one add up to about 15%, whi
 **What stands in the way.** In limit, a request still takes 117 to 122 us, against a roofline of 43. A turn has a fixed cost of 92 us with no large part ([entry 1112](1112-the-fixed-cost-of-a-turn.md)), and the p99 leaves its limit at 70% of the peak.
 A rate of 4,200 thus needs a peak of 6,000. With this little memory, the item cache has only 25 to 59 MB.
 
+## Against the first version
+
+Commit 3320b36 has no direct I/O, so three nodes of `coppice cluster --threads 2 --memory 4GB` held 10,000 players in memory, on six cores of an idle AMD EPYC VM. Plain release builds alternated, with 8 s of `purlane --variant new-keys --concurrency 768` on a new cluster.
+Every run was verified, and the host delayed the CPUs for at most 0.13 s.
+
+| | 3320b36 | 1588f416 |
+| --- | --- | --- |
+| Closed loop, thousand item writes/s | 17.2, 18.0, 18.5 | 41.9, 52.3, 49.3 |
+| Write p99, ms | 74, 58, 66 | 21, 19, 17 |
+
+On another such VM, 6cb107bd, which preceded the speed changes, had 41.1, 37.8 and 41.4, against 20.2, 17.4 and 16.7 for 3320b36.
+
 ## The recommended cluster
 
 **Question.** Does the final build meet the targets of [entry 951](951-the-recommended-cluster.md) in three verified runs of 60 s, alternating with 7cf37bb3? The runs of [entry 1152](1152-the-recommended-cluster-again.md) were shorter and fewer.
