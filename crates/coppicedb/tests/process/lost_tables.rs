@@ -31,17 +31,40 @@ fn find_different_tables(cluster: &Cluster) -> Option<[PathBuf; 3]> {
     })
 }
 
+/// Returns the result of [`find_different_tables`] unless a node is writing a table. The input of an interrupted merge
+/// can be obsolete, and its loss would be no damage.
+fn find_different_settled_tables(cluster: &Cluster) -> Option<[PathBuf; 3]> {
+    cluster.nodes.iter().try_for_each(|node| list_settled_tables(&node.data_dir).map(drop))?;
+    find_different_tables(cluster)
+}
+
+/// Kills all nodes in a state for which [`find_different_settled_tables`] has a result. They are paused during that
+/// check, so that no merge starts between it and the kill.
+fn kill_between_merges(cluster: &mut Cluster) {
+    let signal_nodes = |signal| (0..3).for_each(|index| cluster.signal_node(index, signal));
+    wait_until("each node has several table files, and no merge runs", || {
+        if find_different_settled_tables(cluster).is_none() {
+            return false;
+        }
+        signal_nodes(Signal::STOP);
+        let is_settled = find_different_settled_tables(cluster).is_some();
+        if !is_settled {
+            signal_nodes(Signal::CONT);
+        }
+        is_settled
+    });
+    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
+}
+
 /// Returns a cluster with the documents whose nodes are killed, and have each lost a file of [`find_different_tables`].
-/// Returns `None` if a merge has started or ended just before the kill, or if all nodes have lost the same key.
+/// Returns `None` if a system call that was running at the pause has started a table, or if all nodes have lost the
+/// same key.
 fn create_damaged_cluster() -> Option<Cluster> {
     let mut cluster = Cluster::start_default();
     put_documents(cluster.create_client());
     cluster.assert_replicas_equal();
-    wait_until("each node has several table files", || find_different_tables(&cluster).is_some());
-    (0..3).for_each(|index| cluster.stop_node(index, Signal::KILL));
-    let paths = find_different_tables(&cluster)?;
-    // The input of an interrupted merge can be obsolete, and its loss would be no damage.
-    cluster.nodes.iter().try_for_each(|node| list_settled_tables(&node.data_dir).map(drop))?;
+    kill_between_merges(&mut cluster);
+    let paths = find_different_settled_tables(&cluster)?;
     paths[..2].iter().for_each(|path| fs::remove_file(path).unwrap());
     fs::File::options().write(true).open(&paths[2]).unwrap().set_len(10_000).unwrap();
 
