@@ -798,3 +798,5 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [790](bugs/7790-leader-executes-abandoned-reads.md) A saturated leader executes reads that their gateways have abandoned
 - [791](bugs/7791-parts-of-a-viral-key-stay-on-three-machines.md) Parts of a viral key stayed on three machines
 - [792](bugs/7792-repair-waits-although-the-zone-has-space.md) A repair waits for one volume with enough space, although its zone has plenty
+- [670](bugs/7670-rotating-clients-follow-a-saturated-node.md) Clients that rotate over all nodes fall to the pace of a saturated one
+- [793](bugs/7793-lost-tables-test-met-a-merge-in-each-setup.md) The test of lost table files met a merge in each of its setups

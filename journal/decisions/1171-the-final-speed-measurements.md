@@ -19,6 +19,7 @@ Rates are item writes/s for each core. Every run was verified, and no request fa
 
 **The last run is unexplained.** Its fill took 93 s instead of 60 and its verification 85 s instead of 55, its merges had not ended 30 s after the fill, and a request made 0.8 disk reads. That fits a slower disk, but a sync took only 0.6 to 0.9 ms, and no run followed as a control.
 [Entry 1143](1143-prefetches-under-overload.md) has another unexplained run, so a defect of the store's changes is not excluded.
+A later comparison with 6cb107bd, which preceded those changes, points to the disk: in its third round, both builds became slow. The peaks were 4,555, 4,934 and 3,077, against 3,863, 3,867 and 2,626.
 
 The gains that entries 1110 to 1143 measured one by one add up to about 15%, which matches the peak. The rate in limit rose by more. The fewer disk stalls of [entry 1141](1141-table-files-without-truncation.md) may explain that, but no run has separated them.
 
@@ -63,3 +64,8 @@ The closed loop was lower in two pairs of three, so a cost of the longer write i
 The same machines then ran 1588f416 at 60,000 item writes/s for 45 s, with a keys-only index and a stream of both images, to check the fix of [bug 780](../bugs/7780-new-shards-flood-one-group.md).
 They served 59,500, three calls failed, and the run was verified. Consumers read 192 shards with a lag of 0.9 s at the median and 3.3 s at p99. GetItem's p99 was **1.3 s**, and one node's stream once lagged by 26 s.
 No node made more than 11 of the 128 promotions, where one had made 64, so the shards were spread first. The build without the fix was not run at that rate.
+
+## The fault scenarios
+
+On 1588f416, the scenarios F1 to F4 held three times of three, and F7 kept 90% of its goodput at two and at five times the peak, once each. F5 made 23,600 to 24,800 commits/s with skewed clocks, against a target of 25,000.
+F8 held once for a slow processor, and six times for a saturated link at 62adc4d7. Its other kinds of slowness were not run again.
