@@ -1,6 +1,6 @@
 # Bug 790: a saturated leader executes reads that their gateways have abandoned
 
-**Found by** the verification of 3 TB on 500 two-core machines (commit 2c6fa5a9), after five machines had been destroyed. This bug is open.
+**Found by** the verification of 3 TB on 500 two-core machines (commit 2c6fa5a9), after five machines had been destroyed.
 
 **Symptom.** Each of 495 gateways had 32 cold Queries of about 150 KB in flight. All collected on the two groups that one machine led, each of which had lost a member. That machine lost about 35% of its CPU to its host, and was not degraded.
 It executed about 250 scans/s with a turn delay of 4 to 5 s, but nearly every Query ended with `ThrottlingException`. After a restart of the node, the two new leaders each did about 1,000 reads/s, and the sampled Queries still timed out 30 s later.
@@ -15,9 +15,9 @@ The run was ended there, seven minutes into the verification.
 
 **Test.** In `crates/node/tests/cluster/abandoned_tries.rs`, 21 gateways query one item of a group that has lost one of its three nodes. Each scan takes 50 ms of the leader's thread, so it can return 400 pages in the measured 20 s. It is saturated in all three tests.
 
-| Clients | Try timeout | Turn delay | Pages |
+| Clients | Try timeout | Turn delay | Pages before the fix |
 | --- | --- | --- | --- |
-| 84 (expected to fail) | 2.5 s | 2.3 to 4.0 s | 14 |
+| 84 | 2.5 s | 2.3 to 4.0 s | 14 |
 | 42 (control) | 2.5 s | 1.9 s | 400 |
 | 84 (control) | 5 s | 4.0 s | 400 |
 
@@ -28,5 +28,22 @@ The test also lacks the pauses that gateways make above 64 nodes, but those need
 
 **Release 0.2.0** (7cf37bb3) has the same mechanism, by reading: the same queue, flow control, try timeout and deadline of a read. Requests are deferred from 65 nodes on. [Bug 510](7510-leadership-returns-to-a-saturated-node.md) was found under the same load, but there the leadership kept changing.
 
-**Likely fix, not tried.** The leader refuses a deferred read with `Overloaded` once it has waited for a fraction of the try timeout. That costs no scan, keeps the other replies in time, and reports the delay to the gateway.
-A gateway should also accept the late answer to a read, and pause after a timeout. A longer try timeout only moves the threshold.
+**Fix.** The same mistake was in two queues, and the gateway made it worse.
+
+1. A leader refuses a deferred request that has waited for 2 s, with the new limit `leader_wait_ms`. The refusal reports the delay, and costs no read.
+2. A prefetch for a client's request expires after the same time, or at the request's deadline. Its thread then skips it, and the request is refused. That queue held up to 4,096 jobs, and no timer shows it, so even three gateways could collapse a slow disk.
+3. A gateway accepts the late answer to an abandoned try of a read or a write, and sizes its window by it. A long turn can still delay an answer beyond the try's timeout.
+
+| Pages of 400 | Before | With part 3 alone | With all |
+| --- | --- | --- | --- |
+| 84 clients, thread | 14 | At least 200 | 400 |
+| 336 clients, thread | 0 | 70 | 400 |
+| 336 clients, disk, with or without deferred requests | Not run | 0 | 400 |
+
+**A wrong guess.** The tests of the disk first passed without the fix. A request id was the index of a slab, so the prefetch of an expired request ended the wait of a later one, which then read the disk on the leader's thread.
+That takes no time in the test, but blocks a real node. With the expiry alone, 237 of about 800 Queries still did so. An id now also has an ordinal, and the test does not count such pages.
+
+**Other queues.** The queue of an item is [bug 665](7665-hot-item-collapses.md). A suspension already refuses its waiters every 2 s. A relay keeps no queue: it drops frames when it has a backlog, and says so.
+A write that waits for a throttled migration or a full batch can get a second try after 2.5 s, which finds the retry record of the first. The first's answer now counts.
+
+**Cost.** A request that would have been served after 2 to 2.5 s at its leader is now sent again. The fix was not run on a cluster of that size.

@@ -264,6 +264,10 @@ impl GroupLeader for PartitionLeader {
         self.scheduler.serve_changed_items(context, &mut self.group);
     }
 
+    fn handle_expired_prefetch(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        self.scheduler.refuse_unprefetched_waiter(context, &self.group, request_id);
+    }
+
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>) {
         self.settlement.take_if(|settlement| settlement.run_round(context, &mut self.group));
         if self.settlement.is_some() {

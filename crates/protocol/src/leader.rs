@@ -119,6 +119,9 @@ pub trait GroupLeader {
     /// Notes that the prefetch for `request_id` has finished. The request id may have been answered and reused since.
     fn handle_prefetch(&mut self, _context: &mut LeaderContext<'_>, _request_id: RequestId) {}
 
+    /// Like [`Self::handle_prefetch`], for a prefetch of a client's request that has waited too long to be executed.
+    fn handle_expired_prefetch(&mut self, _context: &mut LeaderContext<'_>, _request_id: RequestId) {}
+
     /// Runs timers and background work.
     fn handle_tick(&mut self, context: &mut LeaderContext<'_>);
 

@@ -4,6 +4,13 @@ use crate::GroupId;
 use coppicedb_model::TableId;
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
+
+/// A leader refuses a client's request that has waited this long for its thread or its disk. The gateway gets that reply
+/// before it abandons the try and sends another.
+pub const MAX_LEADER_WAIT: Duration = Duration::from_secs(2);
+/// The first format version that has [`Limit::LeaderWait`].
+const LEADER_WAIT_FORMAT_VERSION: u32 = 10;
 
 /// A bounded resource. Each has its own counter of refusals.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +45,8 @@ pub enum Limit {
     PendingUpdates,
     /// The changes that a group has yet to deliver to [one index or stream](Overload::feed_id) of the table.
     FeedBacklog,
+    /// The wait for the thread or the disk of a leader. Since format version 10.
+    LeaderWait,
 }
 
 impl Limit {
@@ -59,6 +68,7 @@ impl Limit {
             Self::MigrationWait => "migration_wait_ms",
             Self::PendingUpdates => "pending_update_bytes",
             Self::FeedBacklog => "feed_backlog_bytes",
+            Self::LeaderWait => "leader_wait_ms",
         }
     }
 }
@@ -80,6 +90,15 @@ impl Overload {
     /// Describes a `value` that has reached `max_value`.
     pub fn new(limit: Limit, group_id: Option<GroupId>, value: u64, max_value: u64) -> Self {
         Self { limit, group_id, usage: Some((value, max_value)), feed_id: None }
+    }
+
+    /// Describes a request that has waited for [`MAX_LEADER_WAIT`], with a limit that `format_version` has.
+    pub fn from_leader_wait(group_id: GroupId, format_version: u32) -> Self {
+        if format_version < LEADER_WAIT_FORMAT_VERSION {
+            return Self::from_backlog(Limit::ReplyBacklog, group_id);
+        }
+        let wait_ms = MAX_LEADER_WAIT.as_millis() as u64;
+        Self::new(Limit::LeaderWait, Some(group_id), wait_ms, wait_ms)
     }
 
     /// Describes a backlog of a group's leader.

@@ -306,7 +306,9 @@ impl Calls {
         result: GroupResult,
         queueing_delay: Duration,
     ) {
-        let Some(current_try) = self.find_try(try_id) else { return self.handle_late_reply(try_id, result) };
+        let Some(current_try) = self.find_try(try_id) else {
+            return self.handle_late_reply(context, try_id, result, queueing_delay);
+        };
         let index = try_id.call_index;
         let Try { group_id, node_id, sent_at, .. } = current_try;
         self.end_try(index);
@@ -351,16 +353,27 @@ impl Calls {
         }
     }
 
-    /// Accepts the answer to an abandoned try of a commit, a release or a recovery. Otherwise a leader that takes
-    /// longer than the timeout of a try would execute each of them, and none would finish.
-    fn handle_late_reply(&mut self, try_id: TryId, result: GroupResult) {
+    /// Accepts the answer to an abandoned try of a call that follows its keys. Otherwise a leader that takes longer
+    /// than the timeout of a try would execute each of them, and none would finish. The current try then has the effect
+    /// of an abandoned one. A prepare has no earlier try that can succeed.
+    fn handle_late_reply(
+        &mut self,
+        context: &RouterContext<'_>,
+        try_id: TryId,
+        result: GroupResult,
+        queueing_delay: Duration,
+    ) {
         if let Some(call) = self.calls.get(try_id.call_index)
             && let Some(current_try) = call.current_try
             && (call.previous_sequence + 1..current_try.sequence).contains(&try_id.sequence)
             && result.is_ok()
             && call.progress.fixed_group_id.is_none()
-            && !call.request.is_client_request()
         {
+            if call.request.is_client_request() {
+                let sent_at = call.progress.first_sent_at.unwrap_or(current_try.sent_at);
+                let call_age = context.now - sent_at;
+                self.flow.observe_reply(call.charge, &result, queueing_delay, call_age, sent_at, context.now);
+            }
             self.late_reply_count += 1;
             self.outages.observe_answer(current_try.group_id);
             self.complete_call(try_id.call_index, result);

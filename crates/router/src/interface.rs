@@ -204,7 +204,7 @@ pub struct RouterCounters {
     pub redirect_count: u64,
     /// Tries that failed for another reason than a redirect, and were sent again.
     pub retry_count: u64,
-    /// Commits, releases and steps of recoveries that the reply to an abandoned try completed.
+    /// Calls that the reply to an abandoned try completed.
     pub late_reply_count: u64,
     /// Reads that went to their leader through a follower.
     pub follower_read_count: u64,

@@ -3,11 +3,12 @@
 //! The gateways of a large cluster send in waves. One turn for all of them would outlast the election timeout, and the
 //! replies would report the delay of the idle time before it. See `journal/decisions/940-rounds-of-a-viral-range.md`.
 //!
-//! Invariant: Raft, commits, migrations and the controller's commands never wait here.
+//! Invariants: Raft, commits, migrations and the controller's commands never wait here. No request is executed after it
+//! has waited for [`MAX_LEADER_WAIT`], since its gateway is about to abandon it.
 
 use super::IncomingRequest;
 use coppicedb_partition::TurnLimit;
-use coppicedb_protocol::{ClusterMap, GroupId, MonotonicTime};
+use coppicedb_protocol::{ClusterMap, GroupId, MAX_LEADER_WAIT, MonotonicTime};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -44,6 +45,12 @@ impl DeferredRequests {
         }
         self.requests.push_back((now, group_id, incoming));
         None
+    }
+
+    /// Returns a request that the caller must refuse. It does not count towards the limit of the turn.
+    pub fn pop_overdue_request(&mut self, now: MonotonicTime) -> Option<(GroupId, IncomingRequest)> {
+        let is_overdue = |(arrived_at, ..): &mut (MonotonicTime, _, _)| now - *arrived_at >= MAX_LEADER_WAIT;
+        self.requests.pop_front_if(is_overdue).map(|(_, group_id, incoming)| (group_id, incoming))
     }
 
     /// Returns the oldest request, unless this turn has reached its limit.

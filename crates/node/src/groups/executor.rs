@@ -47,8 +47,10 @@ enum PendingOutput {
 /// The open requests of one leadership, and its outputs that wait for their barriers.
 pub(super) struct PendingOutputs {
     id: LeadershipId,
-    /// Indexed by [`RequestId`].
+    /// Indexed by the upper half of a [`RequestId`].
     open_requests: Slab<OpenRequest>,
+    /// The lower half of the latest id. The prefetch of an answered request must not end the wait of a later one.
+    request_ordinal: u32,
     barriers: BarrierQueues<PendingOutput>,
     /// The first entry whose replies [`Self::delegate_replies`] has not visited.
     next_delegated_index: LogIndex,
@@ -56,7 +58,13 @@ pub(super) struct PendingOutputs {
 
 impl PendingOutputs {
     pub fn new(id: LeadershipId) -> Self {
-        Self { id, open_requests: Slab::new(), barriers: BarrierQueues::new(), next_delegated_index: 0 }
+        Self {
+            id,
+            open_requests: Slab::new(),
+            request_ordinal: 0,
+            barriers: BarrierQueues::new(),
+            next_delegated_index: 0,
+        }
     }
 
     pub fn get_leadership_id(&self) -> LeadershipId {
@@ -64,11 +72,12 @@ impl PendingOutputs {
     }
 
     pub fn add_request(&mut self, request: OpenRequest) -> RequestId {
-        RequestId(self.open_requests.insert(request) as u64)
+        self.request_ordinal = self.request_ordinal.wrapping_add(1);
+        RequestId((self.open_requests.insert(request) as u64) << u32::BITS | u64::from(self.request_ordinal))
     }
 
     fn take_request(&mut self, request_id: RequestId) -> OpenRequest {
-        self.open_requests.try_remove(request_id.0 as usize).expect("a request gets only one reply")
+        self.open_requests.try_remove((request_id.0 >> u32::BITS) as usize).expect("a request gets only one reply")
     }
 
     /// Offers the replies whose entries this node has synced since the last call to their gateways.

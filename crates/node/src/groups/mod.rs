@@ -18,7 +18,7 @@ use coppicedb_partition::{
 };
 use coppicedb_protocol::{
     AttemptId, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore,
-    LeaderContext, LeaderOutput, Limit, MonotonicTime, Overload, PartitionCounters, Term,
+    LeaderContext, LeaderOutput, Limit, MAX_LEADER_WAIT, MonotonicTime, Overload, PartitionCounters, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use deferred_requests::DeferredRequests;
@@ -204,10 +204,22 @@ impl LedGroups {
         while let Some((group_id, request_id)) = context.host.pop_finished_prefetch() {
             self.run_leader(context, group_id, |leader, context| leader.handle_prefetch(context, request_id));
         }
+        while let Some((group_id, request_id)) = context.host.pop_expired_prefetch() {
+            self.run_leader(context, group_id, |leader, context| leader.handle_expired_prefetch(context, request_id));
+        }
     }
 
     pub fn handle_tick(&mut self, context: &mut GroupContext<'_>) {
         context.peers.queueing_delay.set_request_delay(self.deferred_requests.measure_delay(context.now));
+        while let Some((group_id, incoming)) = self.deferred_requests.pop_overdue_request(context.now) {
+            let format_version = context.host.get_storage().get_format_versions().active;
+            let error = if context.host.get_leader_node(group_id) == Some(context.peers.node_id) {
+                GroupError::Overloaded(Overload::from_leader_wait(group_id, format_version))
+            } else {
+                context.create_not_leader_error(group_id)
+            };
+            context.send_reply(incoming.requester, Err(error));
+        }
         while let Some((group_id, incoming)) = self.deferred_requests.pop_request() {
             self.dispatch_request(context, group_id, incoming);
         }
@@ -287,12 +299,16 @@ impl LedGroups {
         let is_confirmed =
             term_confirmation.is_some_and(|confirmation| context.host.is_confirmed_by(group_id, confirmation));
         let is_read = request.is_item_read();
+        let is_client_request = request.is_client_request();
         let open_request = OpenRequest { requester, started_at: context.now, is_read, is_confirmed };
         let leadership = self.leaderships.get_mut(&group_id).expect("the group is ready");
         let request_id = leadership.pending.add_request(open_request);
         self.run_leader(context, group_id, |leader, context| {
             leader.handle_request(context, request_id, request, deadline)
         });
+        if is_client_request {
+            context.host.limit_prefetch_wait(group_id, request_id, MAX_LEADER_WAIT.min(deadline - context.now));
+        }
     }
 
     /// Does nothing if the leadership has ended. Its event is then pending, and answers the open requests.

@@ -6,7 +6,7 @@ use coppicedb_node::*;
 use coppicedb_protocol::*;
 use coppicedb_storage::memory::MemoryDisk;
 use coppicedb_storage::*;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,10 +16,17 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub const TABLE_NAME: &str = "items";
 
 enum Event {
-    Frame { sender: usize, frame: Vec<u8> },
-    Disconnect { peer: usize },
+    Frame {
+        sender: usize,
+        frame: Vec<u8>,
+    },
+    Disconnect {
+        peer: usize,
+    },
     Log(LogJob),
     Checkpoint(CheckpointJob),
+    /// The thread for prefetches has finished a job, and passes its result.
+    Prefetched(StorageEvent),
 }
 
 struct Process {
@@ -30,6 +37,9 @@ struct Process {
     seed: u64,
     /// The end of the last turn, if `Cluster::scan_duration` is set. No turn starts earlier.
     busy_until: MonotonicTime,
+    /// The jobs that wait for the one thread for prefetches.
+    prefetch_jobs: VecDeque<PrefetchJob>,
+    is_prefetching: bool,
 }
 
 pub struct Cluster {
@@ -52,6 +62,8 @@ pub struct Cluster {
     pub capped_sender: Option<(usize, f64)>,
     /// The time for which each range read of a store occupies its node's thread. Otherwise turns take no time.
     pub scan_duration: Option<Duration>,
+    /// The time that each prefetch from a cold disk takes, unless it has expired.
+    pub prefetch_duration: Duration,
     /// Otherwise each node starts with a wall clock time of its own, which is the same at every start.
     pub has_correct_clocks: bool,
     /// The reply to a mutated frame can have any address.
@@ -108,6 +120,7 @@ impl Cluster {
             link_bytes_per_second: f64::INFINITY,
             capped_sender: None,
             scan_duration: None,
+            prefetch_duration: DISK_DELAY,
             has_correct_clocks: false,
             allows_unknown_addresses: false,
             failures: Vec::new(),
@@ -157,6 +170,8 @@ impl Cluster {
             started_at: self.now,
             seed,
             busy_until: MonotonicTime(0),
+            prefetch_jobs: VecDeque::new(),
+            is_prefetching: false,
         });
     }
 
@@ -340,6 +355,10 @@ impl Cluster {
             (Some(process), Event::Checkpoint(job)) => {
                 process.node.handle_storage_event(process.checkpoint_worker.run(job));
             }
+            (Some(process), Event::Prefetched(event)) => {
+                process.is_prefetching = false;
+                process.node.handle_storage_event(event);
+            }
             (None, Event::Frame { sender, .. }) => {
                 self.schedule_event(NETWORK_DELAY, sender, Event::Disconnect { peer: index });
             }
@@ -385,6 +404,12 @@ impl Cluster {
         self.max_turn_bytes = self.max_turn_bytes.max(output.frames.iter().map(|(_, frame)| frame.len()).sum());
         if let Some((scan_duration, previous_count)) = previous_scans {
             process.busy_until = self.now + scan_duration * (count_scans(&process.node) - previous_count) as u32;
+        }
+        process.prefetch_jobs.extend(output.prefetch_jobs);
+        if let Some(job) = process.prefetch_jobs.pop_front_if(|_| !process.is_prefetching) {
+            process.is_prefetching = true;
+            let duration = if job.has_expired() { Duration::ZERO } else { self.prefetch_duration };
+            self.schedule_event(duration, index, Event::Prefetched(job.run()));
         }
         for (address, frame) in output.frames {
             let find_shard = || self.configs.iter().position(|config| config.peer_address == address);

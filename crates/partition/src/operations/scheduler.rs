@@ -296,6 +296,22 @@ impl Scheduler {
         }
     }
 
+    /// Refuses the client's request whose prefetch has expired, unless it has meanwhile joined the queue of an item.
+    /// The id can also be one of an earlier leadership.
+    pub(crate) fn refuse_unprefetched_waiter(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        group: &Group,
+        request_id: RequestId,
+    ) {
+        if self.queues.get_waiter(request_id).is_some_and(|waiter| waiter.keys.is_empty())
+            && self.queues.get_operation_mut(request_id).is_some_and(|operation| operation.request.is_client_request())
+        {
+            let overload = Overload::from_leader_wait(group.id, context.format_version);
+            self.queues.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
+        }
+    }
+
     fn retry_waiter(&mut self, context: &mut LeaderContext<'_>, group: &mut Group, request_id: RequestId) {
         let Some(mut operation) = self.queues.take_operation(request_id) else {
             return;

@@ -78,6 +78,18 @@ impl ReplicaHost {
             .map(|(group_id, request_id)| (GroupId(group_id as _), RequestId(request_id)))
     }
 
+    /// Makes the prefetch that was just started for `request_id`, if any, expire unless it runs within `timeout`.
+    pub fn limit_prefetch_wait(&mut self, group_id: GroupId, request_id: RequestId, timeout: Duration) {
+        let count_ticks = || self.context.config.convert_to_ticks(timeout);
+        self.context.storage.limit_prefetch_wait((group_id.0.into(), request_id.0), count_ticks);
+    }
+
+    /// Like [`Self::pop_finished_prefetch`], for a prefetch that has expired.
+    pub fn pop_expired_prefetch(&mut self) -> Option<(GroupId, RequestId)> {
+        let (group_id, request_id) = self.context.storage.pop_expired_prefetch()?;
+        Some((GroupId(group_id as _), RequestId(request_id)))
+    }
+
     /// Starts the work that `barrier` waits for. The token never passes if this node does not lead the group.
     pub fn register_barrier(&mut self, group_id: GroupId, barrier: Barrier) -> BarrierToken {
         let Some(replica) = self.replicas.touch_replica(group_id) else { return BarrierToken::NEVER_PASSED };

@@ -301,11 +301,14 @@ impl FlowControl {
         let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) else {
             return;
         };
-        // The leader has executed this read in vain, or is idle only because it has suspended its requests. Any other
-        // refused write costs it little, and must not slow the reads.
+        // The leader has executed this read in vain, or is idle only because it waits for its disk or has suspended its
+        // requests. Any other refused write costs it little, and must not slow the reads.
         if matches!(
             result,
-            Err(GroupError::Overloaded(Overload { limit: Limit::ReplyBacklog | Limit::MigrationWait, .. }))
+            Err(GroupError::Overloaded(Overload {
+                limit: Limit::ReplyBacklog | Limit::MigrationWait | Limit::LeaderWait,
+                ..
+            }))
         ) {
             queueing_delay = queueing_delay.max(2 * self.config.target_delay);
         }

@@ -172,8 +172,7 @@ impl Router {
         self.run_calls(context);
     }
 
-    /// Receives the reply to [`crate::Transport::send_request`], with the queueing delay of the leader's node. A reply to a
-    /// client's abandoned try is ignored.
+    /// Receives the reply to [`crate::Transport::send_request`], with the queueing delay of the leader's node.
     pub fn handle_reply(
         &mut self,
         context: &mut RouterContext<'_>,

@@ -94,3 +94,24 @@ fn test_recovery_on_a_slow_cluster_waits_for_a_slower_group() {
     fixture.deliver_reply(&first_try, Ok(GroupResponse::Status(AttemptStatus::Committed(Timestamp(40)))));
     assert_eq!(fixture.take_released_keys(), [create_key(1, 0)]);
 }
+
+#[test]
+fn test_late_reply_completes_a_read_and_a_write_once() {
+    let items = Ok(GroupResponse::Items { items: [None].into_iter().collect(), version: create_version(1) });
+    for is_write in [false, true] {
+        let mut fixture = Fixture::new();
+        if is_write {
+            fixture.submit_write(1, 1)
+        } else {
+            submit_read(&mut fixture, 1)
+        }
+        let first_try = fixture.take_request(1);
+        fixture.advance_time(2_700);
+        let second_try = fixture.take_request(1);
+        let result = if is_write { Ok(GroupResponse::Write(Ok(RECEIPT))) } else { items.clone() };
+        fixture.deliver_reply(&first_try, result.clone());
+        assert!(matches!(fixture.take_response(), Some(Ok(_))), "is_write={is_write}");
+        fixture.deliver_reply(&second_try, result);
+        assert_eq!((fixture.take_response(), fixture.router.get_call_count()), (None, 0));
+    }
+}

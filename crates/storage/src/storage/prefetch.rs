@@ -4,6 +4,9 @@
 //! finished since the job began to read, and only below the write buffers, so no write has replaced it. Otherwise it is
 //! repeated, but only once, since a read can take longer than the time between checkpoints.
 //! A failed prefetch keeps nothing, and the later read meets the error again.
+//!
+//! A job can expire while it waits for a thread. It then reads nothing, so a long queue does not keep the disk busy
+//! with requests that nobody awaits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -77,13 +80,29 @@ pub struct PrefetchJob {
     tag: Option<PrefetchTag>,
     /// The engine had at least this many checkpoints when the job began to read.
     checkpoint_count: u64,
-    /// See [`Prefetches::shared_checkpoint_count`].
-    shared_checkpoint_count: Arc<AtomicU64>,
+    shared_counts: Arc<SharedCounts>,
     max_step_work: usize,
     is_repeated: bool,
+    /// The value of [`SharedCounts::tick_count`] from which the job does not start to read.
+    expiry_tick: Option<u64>,
+    /// It had expired when its thread took it.
+    is_skipped: bool,
+}
+
+/// What the threads that run the jobs know of the storage.
+#[derive(Default)]
+struct SharedCounts {
+    /// The number of finished checkpoints.
+    checkpoint_count: AtomicU64,
+    tick_count: AtomicU64,
 }
 
 impl PrefetchJob {
+    /// Returns whether [`Self::run`] will read nothing. See [`Storage::limit_prefetch_wait`].
+    pub fn has_expired(&self) -> bool {
+        self.expiry_tick.is_some_and(|tick| self.shared_counts.tick_count.load(Ordering::Relaxed) >= tick)
+    }
+
     /// Returns whether the job reads single values. Such jobs cost less CPU in one batch, while a scan would delay it.
     pub fn is_point_read(&self) -> bool {
         matches!(self.target, Target::Values(..))
@@ -120,9 +139,12 @@ impl PrefetchJob {
     /// Like [`Self::run`] for all `jobs` of one storage. Their point reads wait for the disk together.
     pub fn run_batch(jobs: &mut Vec<Self>) -> impl Iterator<Item = StorageEvent> {
         // Under overload, a job waits for a thread for much of the time between two checkpoints.
-        jobs.iter_mut().for_each(|job| job.checkpoint_count = job.shared_checkpoint_count.load(Ordering::Acquire));
+        for job in &mut *jobs {
+            job.checkpoint_count = job.shared_counts.checkpoint_count.load(Ordering::Acquire);
+            job.is_skipped = job.has_expired();
+        }
         let mut keys = Vec::new();
-        for job in &*jobs {
+        for job in jobs.iter().filter(|job| !job.is_skipped) {
             if let Target::Values(entries, _) = &job.target {
                 keys.extend(entries.iter().map(|(key, _)| (job.space, &key[..])));
             }
@@ -134,6 +156,7 @@ impl PrefetchJob {
     /// `results` starts with those of this job's point reads.
     fn complete_job(mut self, results: &mut impl Iterator<Item = Result<Option<Bytes>, StorageError>>) -> StorageEvent {
         match &mut self.target {
+            _ if self.is_skipped => {}
             Target::Values(entries, _) => {
                 entries
                     .retain_mut(|(_, value)| results.next().and_then(Result::ok).map(|found| *value = found).is_some());
@@ -214,11 +237,11 @@ pub(super) struct Prefetches {
     /// The jobs so far for which a request waited.
     pub tagged_job_count: u64,
     finished_tags: VecDeque<PrefetchTag>,
+    expired_tags: VecDeque<PrefetchTag>,
     windows: VecDeque<Window>,
     /// Keys that the engine lacks, until the next checkpoint.
     absent_keys: FxHashSet<(SpaceId, Key)>,
-    /// The number of finished checkpoints, for the threads that run the jobs.
-    shared_checkpoint_count: Arc<AtomicU64>,
+    shared_counts: Arc<SharedCounts>,
 }
 
 impl Prefetches {
@@ -231,6 +254,7 @@ impl Prefetches {
     }
 
     pub fn sample_queues(&mut self) {
+        self.shared_counts.tick_count.fetch_add(1, Ordering::Relaxed);
         self.sampled_job_count = self.count_pending_jobs();
         for queue in [&mut self.point_reads, &mut self.scans] {
             queue.stalled_tick_count = queue.stalled_tick_count.saturating_add((queue.pending_job_count > 0).into());
@@ -240,7 +264,7 @@ impl Prefetches {
     /// Notes that `checkpoint_count` checkpoints have finished.
     pub fn record_checkpoint(&mut self, checkpoint_count: u64) {
         self.absent_keys.clear();
-        self.shared_checkpoint_count.store(checkpoint_count, Ordering::Release);
+        self.shared_counts.checkpoint_count.store(checkpoint_count, Ordering::Release);
     }
 
     fn add_absent_key(&mut self, space: SpaceId, key: Key) {
@@ -337,6 +361,20 @@ impl Storage {
         self.prefetches.finished_tags.pop_front()
     }
 
+    /// If the latest job is that of `tag`, makes it expire unless a thread starts it within `count_ticks()` ticks.
+    pub fn limit_prefetch_wait(&mut self, tag: PrefetchTag, count_ticks: impl Fn() -> u32) {
+        let Prefetches { new_jobs, waiting_bulk_jobs, shared_counts, .. } = &mut self.prefetches;
+        let latest_jobs = new_jobs.last_mut().into_iter().chain(waiting_bulk_jobs.back_mut());
+        for job in latest_jobs.filter(|job| job.tag == Some(tag)) {
+            job.expiry_tick.get_or_insert(shared_counts.tick_count.load(Ordering::Relaxed) + u64::from(count_ticks()));
+        }
+    }
+
+    /// Returns the tag of a prefetch that has expired, once. [`Self::pop_finished_prefetch`] does not return it.
+    pub fn pop_expired_prefetch(&mut self) -> Option<PrefetchTag> {
+        self.prefetches.expired_tags.pop_front()
+    }
+
     /// Returns for how many ticks point reads or scans have been pending without one of that kind finishing.
     pub fn count_stalled_read_ticks(&self) -> u32 {
         self.prefetches.point_reads.stalled_tick_count.max(self.prefetches.scans.stalled_tick_count)
@@ -346,13 +384,15 @@ impl Storage {
         self.prefetches.get_queue(&job).stalled_tick_count = 0;
         let checkpoint_count = self.counters.checkpoint_count;
         let is_outdated = job.checkpoint_count != checkpoint_count;
-        if is_outdated && !job.is_repeated {
+        if is_outdated && !job.is_repeated && !job.is_skipped {
             self.counters.repeated_prefetch_count += 1;
-            return self.prefetches.new_jobs.push(PrefetchJob { checkpoint_count, is_repeated: true, ..job });
+            let repeated_job = PrefetchJob { checkpoint_count, is_repeated: true, expiry_tick: None, ..job };
+            return self.prefetches.new_jobs.push(repeated_job);
         }
         self.prefetches.get_queue(&job).pending_job_count -= 1;
         self.prefetches.started_bulk_job_count -= usize::from(job.is_bulk());
         match job.target {
+            _ if job.is_skipped => return self.prefetches.expired_tags.extend(job.tag),
             Target::Window(range, _, copy) => {
                 let is_match = |window: &&mut Window| window.space == job.space && window.start == range.start;
                 for window in self.prefetches.windows.iter_mut().filter(is_match) {
@@ -463,16 +503,18 @@ impl Storage {
         let engine = Arc::clone(&self.engine);
         let checkpoint_count = self.counters.checkpoint_count;
         let max_step_work = self.layers.max_step_work;
-        let shared_checkpoint_count = Arc::clone(&self.prefetches.shared_checkpoint_count);
+        let shared_counts = Arc::clone(&self.prefetches.shared_counts);
         let job = PrefetchJob {
             engine,
             space,
             target,
             tag,
             checkpoint_count,
-            shared_checkpoint_count,
+            shared_counts,
             max_step_work,
             is_repeated: false,
+            expiry_tick: None,
+            is_skipped: false,
         };
         self.prefetches.get_queue(&job).pending_job_count += 1;
         if job.is_bulk() {
