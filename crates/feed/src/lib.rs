@@ -20,6 +20,7 @@ mod spread_limiter;
 mod stream_table;
 #[cfg(test)]
 mod stream_tests;
+mod table_owners;
 mod tasks;
 mod watermarks;
 
@@ -30,6 +31,7 @@ pub use host::{FeedClient, FeedConfig, FeedHost};
 pub use reads::{IndexAddress, fetch_highest_version};
 pub use shard_reader::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart};
 pub use stream_table::StreamError;
+pub use table_owners::{confirm_table_feeds, fetch_map_version};
 
 /// Runs the tasks of one node, and never returns. While the cluster has no feed, they send no request.
 pub async fn run_node(host: &(impl FeedHost + ObjectClient), config: FeedConfig) {

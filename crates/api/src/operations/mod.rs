@@ -10,6 +10,7 @@ mod description;
 mod earlier_tries;
 mod encoding;
 mod expression_memory;
+mod index_changes;
 mod index_definitions;
 mod index_reads;
 mod legacy;

@@ -3,21 +3,19 @@
 use super::call::Call;
 use super::decoding::{BoundedList, decode_input, refuse_parameters, require_length, require_parameter, require_range};
 use super::index_definitions::{IndexInput, IndexUpdate, build_index_changes};
-use super::stream_catalog::{StreamSpecification, TRANSITION_POLL_INTERVAL, TRANSITION_TIMEOUT};
+use super::stream_catalog::StreamSpecification;
 use super::table_settings::{TagList, collect_tags};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult};
 use crate::table_cache::parse_table_name;
 use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
 use coppicedb_protocol::{
-    CatalogRequest, ClusterMap, IndexRecord, MAX_GLOBAL_INDEX_COUNT, MAX_LOCAL_INDEX_COUNT, TableChange, TableKind,
-    TableRecord, TableSettings,
+    CatalogRequest, IndexRecord, MAX_GLOBAL_INDEX_COUNT, MAX_LOCAL_INDEX_COUNT, TableChange, TableSettings,
 };
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, time::SystemTime};
-use tokio::time::Instant;
 
 pub(super) const MAX_KEY_NAME_LENGTH: usize = 255;
 /// The keys of a table and of the most indexes have fewer attributes.
@@ -229,17 +227,6 @@ fn build_key_schema(elements: &[KeySchemaElement], definitions: &[AttributeDefin
     Ok(KeySchema { hash_key, sort_key })
 }
 
-/// Returns whether `map` shows that every group checks writes against the indexes of `table`, and against no others.
-fn are_indexes_enforced(map: &ClusterMap, table: &TableRecord) -> bool {
-    let indexes = &table.settings.indexes;
-    let is_listed = |feed_id| indexes.iter().any(|index| index.feed_id == feed_id);
-    let mut feeds = map.feeds.iterate_table_feeds(table.id).filter(|feed| feed.get_stream().is_none());
-    // A hidden table does not name its source, and stays in the map until every group has logged its deletion.
-    indexes.iter().all(|index| index.feed_id == IndexRecord::NO_FEED || index.feed_id < map.next_table_id)
-        && feeds.all(|feed| is_listed(feed.id) && feed.start.sequence.is_some())
-        && !map.tables.values().any(|other| other.is_deleting && other.get_kind() == TableKind::Feed)
-}
-
 impl<B: Backend> Call<'_, B> {
     /// Decodes a request whose only parameter is `TableName`.
     pub fn decode_table_name(&self) -> ApiResult<String> {
@@ -309,13 +296,8 @@ impl<B: Backend> Call<'_, B> {
             changes.iter().any(|change| matches!(change, TableChange::CreateIndex(_) | TableChange::DeleteIndex(_)));
         let request = CatalogRequest::Update { name: name.into(), changes, call: self.compute_identity() };
         let record = self.execute_table_request(name, request).await?;
-        // The client's next write must not meet a leader that has the previous indexes.
-        let deadline = Instant::now() + TRANSITION_TIMEOUT;
-        while has_index_change
-            && !are_indexes_enforced(&self.server.backend.get_cluster_map(), &record)
-            && Instant::now() < deadline
-        {
-            tokio::time::sleep(TRANSITION_POLL_INTERVAL).await;
+        if has_index_change {
+            self.wait_for_index_change(&record).await?;
         }
         if stream_change.is_some() {
             self.wait_for_stream_change(&record).await;

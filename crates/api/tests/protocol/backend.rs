@@ -1,7 +1,7 @@
 //! A backend that keeps one node's data in memory, records its requests and fails the ones that a test selects.
 
 use coppicedb_api::{Backend, Operation, OtherRequest, OtherResponse, TableStatistics};
-use coppicedb_model::{Change, Direction, Item, Key, TableId, WriteFailure};
+use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId, WriteFailure};
 use coppicedb_protocol::*;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -23,6 +23,8 @@ pub struct MemoryBackend {
     pub is_overloaded: Cell<bool>,
     /// A transaction with a committed token is answered even if it names a deleted table.
     pub checks_token_first: Cell<bool>,
+    /// The owner of the upper half of each table confirms no change of its indexes.
+    pub is_second_owner_unavailable: Cell<bool>,
     pub latency: Cell<Duration>,
 }
 
@@ -122,6 +124,29 @@ impl MemoryBackend {
         TransactionResult::Committed(Timestamp(1))
     }
 
+    /// Each half of a table has its own owner.
+    fn execute_group_call(&self, request: JobRequest) -> GroupResult {
+        match request {
+            JobRequest::Call { request: GroupRequest::Archive(request), .. } if *request == ArchiveRequest::Ping => {
+                let map_version = self.catalog.borrow().version;
+                Ok(GroupResponse::Archive(ArchiveResponse::Done { map_version }.into()))
+            }
+            JobRequest::Call { request: GroupRequest::Feed(ref request), .. }
+                if let FeedRequest::ConfirmFeeds { range, .. } = &**request =>
+            {
+                let table_start = TableId::from_key(&range.start).get_range().start;
+                let end = match range.start == table_start {
+                    true => Key::from_parts(&[&table_start, &[0x80]]),
+                    false if self.is_second_owner_unavailable.get() => return Err(GroupError::Expired),
+                    false => range.end.clone(),
+                };
+                let ranges = vec![KeyRange { start: range.start.clone(), end }];
+                Ok(GroupResponse::Feed(FeedResponse::OwnedRanges(ranges).into()))
+            }
+            request => unreachable!("the API does not send request={request:?}"),
+        }
+    }
+
     fn execute_catalog_request(&self, request: CatalogRequest) -> CatalogResponse {
         let mut catalog = self.catalog.borrow_mut();
         let find_table = |name: &str| catalog.tables.values().find(|table| table.name == name).cloned();
@@ -214,7 +239,7 @@ impl Backend for MemoryBackend {
             return Err(error);
         }
         Ok(match request {
-            ClientRequest::Job(_) => unreachable!("the API sends no job request"),
+            ClientRequest::Job(request) => ClientResponse::Job(JobResponse::Call(self.execute_group_call(*request))),
             ClientRequest::FindWrites { .. } => return Err(ClientError::TableDropped),
             ClientRequest::Read(keys, _) => {
                 keys.iter().try_for_each(|key| self.check_table(key))?;

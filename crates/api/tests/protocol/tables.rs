@@ -194,6 +194,7 @@ fn test_index_deletion_returns_once_every_group_has_it() {
             tokio::time::sleep(Duration::from_millis(700)).await;
             change_map(&|map| drop(map.tables.remove(&feed_id)));
         };
+        fixture.advance_stale_map();
         let (result, ()) = tokio::join!(delete_index, finish_deletion);
         assert!(matches!(result, (200, 700..800)), "result={result:?}");
     });
@@ -217,5 +218,29 @@ fn test_table_is_updating_while_a_group_may_check_writes_against_a_deleted_index
         assert_eq!(describe_table().await["Table"]["TableStatus"], "UPDATING");
         change_map(&|map| drop(map.tables.remove(&feed_id)));
         assert_eq!(describe_table().await["Table"]["TableStatus"], "ACTIVE");
+    });
+}
+
+#[test]
+fn test_index_change_succeeds_only_if_every_owner_of_the_table_confirms_it() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        // The node's map never shows that all groups have a change.
+        fixture.freeze_map();
+        let definitions = json!([{ "AttributeName": "price", "AttributeType": "N" }]);
+        let key_schema = json!([{ "AttributeName": "price", "KeyType": "HASH" }]);
+        let creation = json!({ "Create": { "IndexName": "offers", "KeySchema": key_schema, "Projection": { "ProjectionType": "ALL" } } });
+        for is_unavailable in [false, true] {
+            fixture.is_second_owner_unavailable.set(is_unavailable);
+            for update in [creation.clone(), json!({ "Delete": { "IndexName": "offers" } })] {
+                let input = json!({ "AttributeDefinitions": definitions, "GlobalSecondaryIndexUpdates": [update] });
+                let response = fixture.call_table("UpdateTable", input).await;
+                if is_unavailable {
+                    response.assert_error("InternalServerError", "is stored, but a group has not confirmed it");
+                } else {
+                    assert_eq!(response.status, 200);
+                }
+            }
+        }
     });
 }

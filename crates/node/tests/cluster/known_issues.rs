@@ -166,43 +166,6 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
     }
 }
 
-/// A quorum of the table's group and its gateway are cut off from the controller, so no message tells them of the index.
-#[test]
-#[should_panic(expected = "known issue 703")]
-fn test_write_that_follows_the_creation_of_an_index_is_checked_against_it() {
-    for (is_cut_off, message) in [(false, "the control has failed"), (true, "known issue 703")] {
-        let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, _| {});
-        let table = Table::create_table(&mut cluster);
-        cluster.advance_time(SECOND);
-        let leader = cluster.find_leader(table.0.root_group_id);
-        let controller_indexes = list_member_indexes(&mut cluster, GroupId::CONTROLLER);
-        let followers = list_member_indexes(&mut cluster, table.0.root_group_id).into_iter();
-        let follower =
-            followers.filter(|&index| index != leader).min_by_key(|index| controller_indexes.contains(index));
-        let (cut_indexes, other_indexes): (Vec<_>, Vec<_>) =
-            (0..7).partition(|&index| index == leader || Some(index) == follower);
-        for &cut_index in cut_indexes.iter().filter(|_| is_cut_off) {
-            cluster
-                .blocked_links
-                .extend(other_indexes.iter().flat_map(|&other| [(cut_index, other), (other, cut_index)]));
-        }
-        let hash_attributes = vec![KeyAttribute { name: "value".into(), key_type: KeyType::String }];
-        let schema =
-            IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly };
-        let changes = vec![TableChange::CreateIndex(IndexRecord::new("by_value".into(), schema, false))];
-        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
-        let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
-        let result = cluster.execute_request(other_indexes[0], ClientRequest::Catalog(update));
-        assert!(matches!(result, Ok(ClientResponse::Catalog(CatalogResponse::Table(_)))), "result={result:?}");
-        // UpdateTable waits for at most this long.
-        cluster.advance_time(2 * SECOND);
-        // The item's `value` is a number.
-        let token = table.submit_put(&mut cluster, leader, 0, 0);
-        let result = cluster.wait_for_response(token);
-        assert!(!matches!(result, Ok(ClientResponse::Write(Ok(_)))), "{message}: result={result:?}");
-    }
-}
-
 /// Node 0 sends its requests directly, so it does not learn that the relay of a reply has stopped.
 #[test]
 #[should_panic(expected = "known issue 770")]

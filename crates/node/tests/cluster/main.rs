@@ -18,6 +18,7 @@ mod health;
 mod heat;
 mod histories;
 mod incomplete_rollbacks;
+mod index_changes;
 mod known_issues;
 mod loaded_intents;
 mod lost_groups;

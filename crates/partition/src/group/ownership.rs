@@ -16,6 +16,18 @@ pub(crate) enum Purpose {
 }
 
 impl Group {
+    /// Returns the parts of `range` that the group owns, with adjacent ones joined.
+    pub(crate) fn list_owned_parts(&self, range: &KeyRange) -> Vec<KeyRange> {
+        let mut ranges: Vec<KeyRange> = Vec::new();
+        for part in self.tree.leaves.iter_overlapping(range).map(|(leaf_range, _)| leaf_range.intersect(range)) {
+            match ranges.last_mut().filter(|last| last.end == part.start) {
+                Some(last) => last.end = part.end,
+                None => ranges.push(part),
+            }
+        }
+        ranges
+    }
+
     /// The only creation of a root leaf. It creates that of `table_id` if it belongs here and has never existed, and
     /// returns whether it did.
     pub(crate) fn create_root(&mut self, context: &mut LeaderContext<'_>, table_id: TableId) -> bool {

@@ -20,6 +20,8 @@ use coppicedb_protocol::{
 
 /// See [`coppicedb_protocol::Watermarks::is_recent`].
 const MAX_RECENT_LAG_NS: u64 = 5_000_000_000;
+/// The ranges of one [`FeedResponse::OwnedRanges`], which have at most about 1.5 MB of keys.
+const MAX_CONFIRMED_RANGE_COUNT: usize = 256;
 
 /// Executes one try of a [`FeedRequest`].
 pub(super) struct FeedExecutor<'a> {
@@ -110,6 +112,16 @@ impl<'a> FeedExecutor<'a> {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
                 let own_attempt = attempt_and_priority.map(|(attempt, _)| attempt);
                 await_intents(context, self.group, range, wait.arrival_ordinal, own_attempt)?
+            }
+            FeedRequest::ConfirmFeeds { range, map_version } => {
+                // The admission of this request has logged the feed version of the leader's map.
+                if context.map.version < *map_version {
+                    return Err(BlockReason::Refusal(GroupError::NotReady));
+                }
+                self.group.check_ownership(context, [&range.start], Purpose::Access)?;
+                let mut ranges = self.group.list_owned_parts(range);
+                ranges.truncate(MAX_CONFIRMED_RANGE_COUNT);
+                FeedResponse::OwnedRanges(ranges)
             }
             FeedRequest::Store { key, value } => {
                 self.check_stream_write(context, key)?;

@@ -46,14 +46,7 @@ fn await_owned_ranges(
     if let Some(key) = group.intents.locks.find_latest_change(range, ordinal, own_attempt) {
         return Err(BlockReason::Items([key].into()));
     }
-    let mut ranges: Vec<KeyRange> = Vec::new();
-    for part in group.tree.leaves.iter_overlapping(range).map(|(leaf_range, _)| leaf_range.intersect(range)) {
-        match ranges.last_mut().filter(|last| last.end == part.start) {
-            Some(last) => last.end = part.end,
-            None => ranges.push(part),
-        }
-    }
-    Ok(ranges)
+    Ok(group.list_owned_parts(range))
 }
 
 /// Executes one try of [`FeedRequest::AwaitIntents`].

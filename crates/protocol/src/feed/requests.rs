@@ -96,6 +96,9 @@ pub enum FeedRequest {
     /// Waits until the changes of `range` that were prepared before this request have ended. A prepare sends it with its
     /// attempt, whose intents do not count, and waits with its priority. Since format version 10. Answered by `SettledRanges`.
     AwaitIntents { range: KeyRange, attempt_and_priority: Option<(AttemptId, AttemptId)> },
+    /// Is refused until the leader's map has `map_version`. No later owner of the keys in the answer then uses the feeds
+    /// of an earlier map. Since format version 10. Answered by `OwnedRanges`.
+    ConfirmFeeds { range: KeyRange, map_version: u64 },
 }
 
 impl FeedRequest {
@@ -105,6 +108,7 @@ impl FeedRequest {
             Self::Backfill { range, .. }
             | Self::AwaitDelivery { range, .. }
             | Self::AwaitIntents { range, .. }
+            | Self::ConfirmFeeds { range, .. }
             | Self::FindHighestVersion { range }
             | Self::Trim { range } => Some(&range.start),
             Self::Store { key, .. } => Some(key),
@@ -148,4 +152,6 @@ pub enum FeedResponse {
         ranges: Vec<KeyRange>,
         sequence: Timestamp,
     },
+    /// Parts of the requested range that the group owns. The first starts that range.
+    OwnedRanges(Vec<KeyRange>),
 }
