@@ -22,8 +22,22 @@ That loaded expired tokens, and another table's transaction that reused one got 
 - The cluster's state has passed through the point. A replicated list has the last point of each of up to 256 earlier histories. A rollback also begins a new history, but it undoes the list's entries together with the tokens.
 - No group was recovered since. Each group says whether it ever was. A recovery has no time, so it counts as later, unless the running backup's log of that group has had no gap since the point.
 
-**What remains.** After a recovery, `--table` to a time before it loads the tokens as a restore of all tables does, expired ones included. So it does to any time of a backup that has stopped, and to a history that release 0.2.0 has replaced.
-A recovered group that was retired since goes unnoticed. `test_restore_of_one_table_revives_no_token_from_before_a_recovery` shows the first of these cases, and is expected to fail.
+**That still revived expired tokens.** After a recovery, `--table` to any earlier time loaded the tokens with the lifetime that they had then, however long ago that was.
+
+**The third fix** (`measure_token_age`) lets them age as the cluster would have. The age is the number of seconds that this cluster has archived since the point, in any of its histories. A second without a point, as in the outage before the recovery, does not count.
+If no running backup writes to the source, the time since its last point counts too. The age is reduced by 30 s, because a token can be logged and renewed up to its manifest.
+
+| Option | Why it was not chosen |
+| --- | --- |
+| Age by the wall clock | A recovery usually follows an outage of over ten minutes, so no lost token would return. |
+| Load only the tokens that follow the survivor's last entry | A restore to such a time a month later would still revive them, and the stored report of a recovery has no time. |
+
+**Cost.** After a recovery, `--table` reads up to about 130 further manifests.
+
+**What remains.** A gap of the backup adds no age, so a token can outlive its ten minutes by that gap, as it does by an outage (284). The histories that release 0.2.0 has replaced are not recorded, and count as another cluster's.
+A token that a recovery has lost stays lost if its group was retired since, or if an outage after the backup's stop has used up its lifetime. Those are writes that the recovery lacks.
+
+**Tests.** `test_restore_of_one_table_revives_no_token_from_before_a_recovery` was the expected failure. The two tests after it cover a restart of the backup, and a long outage.
 
 ## One clock shifted both bounds
 

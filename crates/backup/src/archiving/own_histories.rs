@@ -31,14 +31,18 @@ pub(crate) async fn record_earlier_history(host: &impl Host, backup: &Backup) ->
     Ok(())
 }
 
-/// Returns whether `backup`, the latest one, or one of its predecessors has archived `timestamp` under `history_name`.
-pub(crate) async fn is_own_point(
-    host: &impl Host,
-    backup: &Backup,
-    history_name: &str,
-    timestamp: Timestamp,
-) -> Result<bool> {
-    let mut histories: EarlierHistories = load_state(host, STATE_NAME).await?;
-    histories.extend(describe_history(backup));
-    Ok(histories.iter().any(|(name, last_timestamp)| name == history_name && timestamp <= *last_timestamp))
+/// The latest backup and its predecessors.
+pub(crate) struct OwnHistories(EarlierHistories);
+
+impl OwnHistories {
+    pub async fn load(host: &impl Host, backup: &Backup) -> Result<Self> {
+        let mut histories: EarlierHistories = load_state(host, STATE_NAME).await?;
+        histories.extend(describe_history(backup));
+        Ok(Self(histories))
+    }
+
+    /// Returns whether the one with `history_name` has archived `timestamp` or a later point.
+    pub fn has_point(&self, history_name: &str, timestamp: Timestamp) -> bool {
+        self.0.iter().any(|(name, last_timestamp)| name == history_name && timestamp <= *last_timestamp)
+    }
 }

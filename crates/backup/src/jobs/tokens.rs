@@ -4,8 +4,8 @@
 //! Invariant: a token's age counts from a point that follows its record in real time. During a partition, a group's clock
 //! can be behind the points, so only an exchange of clocks shows that.
 
-use crate::archiving::backup_state::load_backup;
-use crate::archiving::own_histories::is_own_point;
+use crate::archiving::backup_state::{Backup, load_backup};
+use crate::archiving::own_histories::OwnHistories;
 use crate::archiving::rounds::mark_log;
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
 use crate::cluster::fanout::stagger_call;
@@ -16,6 +16,7 @@ use crate::jobs::histories::parse_history_id;
 use crate::jobs::job::Progress;
 use crate::jobs::loading::{select_chunk_bytes, send_load};
 use crate::jobs::replay::ArchivedPoint;
+use crate::jobs::selection::list_manifest_seconds;
 use crate::jobs::task::JobTask;
 use crate::{Archive, BackupError, Host, Result};
 use coppicedb_model::{POSITION_BYTES, TableId};
@@ -31,6 +32,8 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 const MAX_RESERVE_TOKEN_COUNT: usize = 20_000;
 /// The time between the points of consecutive seconds.
 const POINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A token that a point has can be logged and renewed up to its manifest, so its age counts from this much later.
+const MAX_TOKEN_RECORD_DELAY: Duration = Duration::from_secs(30);
 
 /// Decodes and checks the tokens of an operator's request, which are in hexadecimal.
 pub(crate) fn decode_tokens(encoded_tokens: &str) -> Result<Vec<ArchivedToken>> {
@@ -66,11 +69,18 @@ pub(crate) async fn load_tokens(
     Ok(())
 }
 
-/// The restored point and those of the token lifetime before it, the latest first, each with its age at the first.
+/// Returns the age that a token gains between two consecutive points.
 ///
 /// The hybrid clock jumps when a process starts with a fast wall clock, and the seconds jump when most wall clocks are
 /// set. Both jump if that process names the seconds, which looks like an outage. The lesser advance of the two, and at
 /// most [`POINT_INTERVAL`], is therefore taken as the time between two points: seconds without a point add no age.
+fn measure_point_distance(earlier: RestorePoint, later: RestorePoint) -> Duration {
+    let hybrid_advance = Duration::from_nanos(later.timestamp.0 - earlier.timestamp.0);
+    let wall_advance = Duration::from_secs(later.unix_seconds.saturating_sub(earlier.unix_seconds));
+    hybrid_advance.min(wall_advance).min(POINT_INTERVAL)
+}
+
+/// The restored point and those of the token lifetime before it, the latest first, each with its age.
 #[derive(Clone, Serialize, Deserialize)]
 struct PointAges(Vec<(RestorePoint, Duration)>);
 
@@ -87,9 +97,7 @@ impl PointAges {
             let Some(&point) = points.find(|point| point.timestamp < later.timestamp) else {
                 return Timestamp::default();
             };
-            let hybrid_advance = Duration::from_nanos(later.timestamp.0 - point.timestamp.0);
-            let wall_advance = Duration::from_secs(later.unix_seconds.saturating_sub(point.unix_seconds));
-            self.0.push((point, age + hybrid_advance.min(wall_advance).min(POINT_INTERVAL)));
+            self.0.push((point, age + measure_point_distance(point, later)));
         }
     }
 
@@ -97,7 +105,7 @@ impl PointAges {
     /// first point at or above `logged_before`, so the result is never too short.
     fn compute_remaining_lifetime(&self, sequence: Timestamp, expiry: Timestamp, logged_before: Timestamp) -> Duration {
         let later_count = self.0.partition_point(|(point, _)| point.timestamp >= sequence.max(logged_before));
-        let age = self.0[..later_count].last().map_or(Duration::ZERO, |&(_, age)| age);
+        let age = self.0[..later_count].last().unwrap_or(&self.0[0]).1;
         Duration::from_nanos(expiry.0.saturating_sub(sequence.0)).min(TOKEN_LIFETIME).saturating_sub(age)
     }
 }
@@ -156,13 +164,22 @@ async fn list_recovered_groups(host: &impl Host) -> Result<Vec<GroupId>> {
 }
 
 impl ArchivedPoint {
-    /// Returns whether this cluster still has the tokens of the point, or has let them expire. To load them again would
-    /// refuse the other tables' transactions that reuse an expired one.
-    pub(crate) async fn has_cluster_kept_tokens(&self, host: &impl Host) -> Result<bool> {
-        let Some(backup) = load_backup(host).await? else { return Ok(false) };
-        if !is_own_point(host, &backup, parse_history_id(&self.manifest_name), self.point.timestamp).await? {
-            return Ok(false);
+    /// Returns the age that the tokens of the point have gained in this cluster, or [`TOKEN_LIFETIME`] if it still has all
+    /// unexpired ones. To load an expired one would refuse another table's transaction that reuses it.
+    pub(crate) async fn measure_token_age(&self, host: &impl Host) -> Result<Duration> {
+        let Some(backup) = load_backup(host).await? else { return Ok(Duration::ZERO) };
+        let histories = OwnHistories::load(host, &backup).await?;
+        if !histories.has_point(parse_history_id(&self.manifest_name), self.point.timestamp) {
+            return Ok(Duration::ZERO);
         }
+        if self.has_cluster_kept_tokens(host, &backup).await? {
+            return Ok(TOKEN_LIFETIME);
+        }
+        Ok(self.measure_later_time(host, &backup, &histories).await?.saturating_sub(MAX_TOKEN_RECORD_DELAY))
+    }
+
+    /// Returns whether no group can have been recovered since the point, which is one of this cluster.
+    async fn has_cluster_kept_tokens(&self, host: &impl Host, backup: &Backup) -> Result<bool> {
         for group_id in list_recovered_groups(host).await? {
             // A recovery has no time, but it leaves a gap in the log of a running backup.
             let manifest = Manifest::read_object(&host.open_archive(&self.source)?, &self.manifest_name).await?;
@@ -177,10 +194,52 @@ impl ArchivedPoint {
         Ok(true)
     }
 
-    /// Loads the tokens that were unexpired at this point.
-    pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress, phase: &str) -> Result<()> {
+    /// Returns for how long the cluster has served since the point. It stops counting once every token has expired.
+    async fn measure_later_time(
+        &self,
+        host: &impl Host,
+        backup: &Backup,
+        histories: &OwnHistories,
+    ) -> Result<Duration> {
+        let archive = host.open_archive(&self.source)?;
+        let (mut age, mut latest_point) = (Duration::ZERO, self.point);
+        for name in list_manifest_seconds(&archive).await?.split_off(&self.manifest_name).into_keys() {
+            let history_name = parse_history_id(&name);
+            if !histories.has_point(history_name, latest_point.timestamp) {
+                continue;
+            }
+            let manifest = match Manifest::read_object(&archive, &name).await {
+                // A damaged manifest is not one that the restore needs, and only adds no age.
+                Err(BackupError::Permanent(_)) => continue,
+                result => result?,
+            };
+            for point in manifest.points {
+                if point.timestamp > latest_point.timestamp && histories.has_point(history_name, point.timestamp) {
+                    age += measure_point_distance(std::mem::replace(&mut latest_point, point), point);
+                }
+            }
+            if age >= TOKEN_LIFETIME + MAX_TOKEN_RECORD_DELAY {
+                return Ok(age);
+            }
+        }
+        if backup.is_running(&host.get_map()) && backup.destination.url == self.source.url {
+            return Ok(age);
+        }
+        // The source does not show the outages since its last point, so they count too.
+        let unix_seconds = host.fetch_agreed_unix_seconds().await.unwrap_or_default();
+        Ok(age + Duration::from_secs(unix_seconds.saturating_sub(latest_point.unix_seconds)))
+    }
+
+    /// Loads the tokens that were unexpired `age` after this point.
+    pub(crate) async fn restore_tokens(
+        &self,
+        host: &impl Host,
+        progress: &Progress,
+        phase: &str,
+        age: Duration,
+    ) -> Result<()> {
         let timestamp = self.point.timestamp;
-        let mut ages = PointAges(vec![(self.point, Duration::ZERO)]);
+        let mut ages = PointAges(vec![(self.point, age)]);
         let (mut segments, mut ordered_timestamps) = (Vec::new(), BTreeSet::new());
         let (mut later_sequence, mut log_bound) = (Timestamp(u64::MAX), Timestamp(u64::MAX));
         let find_min_sequence = |manifest: &ChainLink| {

@@ -397,6 +397,11 @@ fn test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_clust
 impl BackupCheck {
     /// Commits a trade with the token 1, archives it, and loses it in a recovery. Returns a second that has it.
     async fn lose_archived_trade(&self) -> Result<u64> {
+        self.lose_archived_trade_in_outage(0).await
+    }
+
+    /// Like [`Self::lose_archived_trade`], with `outage_seconds` between the loss and the recovery.
+    async fn lose_archived_trade_in_outage(&self, outage_seconds: u64) -> Result<u64> {
         self.simulation.get_world().stop_process(2, Termination::PowerLoss);
         self.sleep_seconds(5).await;
         while self.send_trade(1, 1).await.is_err() {}
@@ -413,6 +418,9 @@ impl BackupCheck {
             world.stop_process(index, Termination::PowerLoss);
             world.erase_disk(index);
             world.start_process(index);
+        }
+        if outage_seconds > 0 {
+            self.sleep_seconds(outage_seconds).await;
         }
         self.simulation.get_world().start_process(2);
         self.simulation.recover_groups(lost_nodes).await?;
@@ -467,17 +475,53 @@ fn test_restore_of_one_table_revives_no_token_from_after_a_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 621: table=receipts has keys=[2],")]
 fn test_restore_of_one_table_revives_no_token_from_before_a_recovery() {
+    for stops_backup in [false, true] {
+        run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async move |check| {
+            check.send_trade(2, 2).await?;
+            let traded_at = check.pass_second().await;
+            check.wait_until_archived().await?;
+            check.lose_archived_trade().await?;
+            if stops_backup {
+                check.execute_request(Request::BackupStop).await?;
+            }
+            check.delete_table(TABLE_NAME).await?;
+            check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+            check.restore_one_table(traded_at).await?;
+            check.send_trade(2, 12).await?;
+            check.check_items(TABLE_NAME, &[2, 12]).await
+        });
+    }
+}
+
+#[test]
+fn test_restore_of_one_table_revives_no_token_that_had_expired_before_a_recovery() {
     run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async |check| {
         check.send_trade(2, 2).await?;
         let traded_at = check.pass_second().await;
-        check.wait_until_archived().await?;
-        check.lose_archived_trade().await?;
-        check.delete_table(TABLE_NAME).await?;
         check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+        check.lose_archived_trade().await?;
+        check.execute_request(Request::BackupStop).await?;
+        check.start_backup(LONG_RETENTION_SECONDS).await?;
+        check.delete_table(TABLE_NAME).await?;
         check.restore_one_table(traded_at).await?;
         check.send_trade(2, 12).await?;
-        check.check_items(TABLE_NAME, &[2, 12]).await.map_err(|error| anyhow::anyhow!("known issue 621: {error}"))
+        check.check_items(TABLE_NAME, &[2, 12]).await
+    });
+}
+
+#[test]
+fn test_lost_token_gets_only_its_remaining_lifetime_and_an_outage_does_not_count() {
+    run_long_test(TEST_TIMEOUT + 4 * TOKEN_LIFETIME, async |check| {
+        let lifetime_seconds = TOKEN_LIFETIME.as_secs();
+        check.send_trade(2, 2).await?;
+        let traded_at = check.lose_archived_trade_in_outage(2 * lifetime_seconds).await?;
+        check.delete_table(TABLE_NAME).await?;
+        check.sleep_seconds(lifetime_seconds * 3 / 4).await;
+        check.restore_one_table(traded_at).await?;
+        check.send_trade(1, 11).await?;
+        check.sleep_seconds(lifetime_seconds / 2).await;
+        check.send_trade(2, 12).await?;
+        check.check_items(TABLE_NAME, &[1, 2, 12]).await
     });
 }
