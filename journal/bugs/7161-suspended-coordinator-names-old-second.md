@@ -31,9 +31,29 @@ This needs no new format, and covers the archives of 0.2.0. It costs one HEAD re
 
 **What it cannot refuse.**
 
-- Clocks that are all behind give a late `Last-Modified`. So does an outage of the destination, and every copy of an archive to another bucket. To see those, the coordinator would have to compare the `Date` of its responses, and store the result with each point. That is possible, and not built.
+- Clocks that are all behind give a late `Last-Modified`. So does an outage of the destination, and every copy of an archive to another bucket. To see those, the coordinator would have to compare the `Date` of its responses, and store the result with each point. The next section does that.
 - A directory has no clock of its own. There, a cluster whose clocks are all 30 s ahead executes the same instructions as one that runs 30 s later, so only a refusal of every `--time` would cover it.
 
-**Tests.** `test_restore_refuses_a_second_that_all_clocks_showed_before_the_object_store` failed without the check. `test_restore_accepts_an_object_store_whose_clock_is_ahead_or_slightly_behind` covers the ordinary cases.
+**Tests.** `test_restore_refuses_a_second_that_all_clocks_showed_before_the_object_store` failed without the check.
 Against SeaweedFS, a node whose clock was 60 s ahead was refused with a lead of 59 s, and one with the right clock was not.
 The finders' S3 mocks answer with one fixed `Last-Modified`, which no server does, so their restores of a chosen time are now refused.
+
+## Clocks that are all behind
+
+**Fix.** The client of a bucket keeps the `Date` of its latest successful response, as an interval that covers the round trip. Each round of the backup compares it with the clock that names the seconds, right after it has read the previous manifest.
+If they are over 10 s apart in either direction, the round's points are stored as disputed, with the lead. That status has been in the manifest since its version 4, so no format changes, release 0.2.0 refuses those times too, and a copy of the archive keeps the evidence.
+
+| Choice | Reason |
+| --- | --- |
+| The agreed clock, and not the coordinator's own | One wrong machine must not make a right time uncertain. |
+| No error response, and none with an `Age` | Those can come from a proxy or a cache. |
+| Refuse, and do not correct | A server that is 30 s ahead sends the same responses. |
+
+**Cost.** No further request. While the server's own clock is over 10 s off, a `--time` of that period needs `--allow-uncertain`. A restore without `--time` only warns.
+
+**What remains.** An error of up to 10 s, a directory, and a server that has the same wrong time service. The last two give the input of a cluster with right clocks.
+The seconds that wait during an outage of the destination are judged by the clocks at their upload, so an error that begins and ends within it goes unnoticed.
+
+**Tests.** `test_restore_refuses_a_second_on_which_all_clocks_differed_from_the_object_store_also_from_a_copy`, and two in the crate `object-store`.
+An earlier test required that a server whose clock is an hour ahead is accepted, which is the input of this bug. `test_restore_accepts_a_late_upload_a_small_difference_from_the_object_store_and_one_wrong_machine` replaces it.
+It keeps the late `Last-Modified` and the other two cases, and adds a server that is 10 s ahead and a coordinator with a wrong clock.

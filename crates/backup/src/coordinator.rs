@@ -3,6 +3,7 @@
 use crate::archiving::backup_state::BACKUP_STATE_NAME;
 use crate::archiving::identities::register_identity;
 use crate::archiving::pending_start::complete_interrupted_start;
+use crate::archiving::points::clock::AgreedClock;
 use crate::archiving::points::missing_points::supply_missing_points;
 use crate::archiving::points::samples::{Samples, collect_samples};
 use crate::archiving::rounds::run_rounds;
@@ -57,12 +58,13 @@ async fn run_jobs(host: &impl Host, slot: JobSlot) {
 
 /// Does this node's part of backups and jobs, for ever.
 pub async fn run_node(host: &impl Host) {
-    let samples = Samples::default();
+    let (clock, samples) = (AgreedClock::default(), Samples::default());
     let backup = run_coordinator(host, BACKUP_STATE_NAME, async |mut state| {
         complete_interrupted_start(host, &mut state).await?;
-        Box::pin(run_rounds(host, &samples, state)).await
+        Box::pin(run_rounds(host, &clock, &samples, state)).await
     });
     let [loads, exports] = [JobSlot::Load, JobSlot::Export].map(|slot| Box::pin(run_jobs(host, slot)));
-    let sampling = join(Box::pin(collect_samples(host, &samples)), Box::pin(supply_missing_points(host, &samples)));
+    let sampling =
+        join(Box::pin(collect_samples(host, &clock, &samples)), Box::pin(supply_missing_points(host, &samples)));
     join5(backup, loads, exports, sampling, join(run_workers(host), Box::pin(register_identity(host)))).await;
 }

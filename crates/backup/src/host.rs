@@ -4,7 +4,11 @@ use bytes::Bytes;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, Location, NodeId, PeerAddress, PeerClockBounds};
 use futures_util::{Stream, TryStreamExt, future::ready};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 /// The result of any operation of this crate.
 pub type Result<T, E = BackupError> = std::result::Result<T, E>;
@@ -105,6 +109,9 @@ pub trait Archive {
 
     /// Returns the Unix second at which `name` was stored, by the clock of the store's server, or `None` without one.
     fn fetch_upload_time(&self, name: &str) -> impl Future<Output = Result<Option<u64>>>;
+
+    /// Returns bounds of the time since the Unix epoch that the store's server has now, if a response has shown its clock.
+    fn estimate_server_time(&self) -> Option<RangeInclusive<Duration>>;
 
     /// Deletes an object if it exists.
     fn delete_object(&self, name: &str) -> impl Future<Output = Result<()>>;

@@ -5,6 +5,7 @@
 
 use crate::RETRY_TIMEOUT;
 use crate::clock_correction::ClockCorrection;
+use crate::server_clock::ServerClock;
 use coppicedb_backup::S3Access;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider, Checksum};
 use object_store::{ClientOptions, Error, Result, RetryConfig, StaticCredentialProvider};
@@ -72,6 +73,7 @@ fn create_node_credentials(
 pub(crate) fn open_bucket(
     bucket: &str,
     access: &S3Access,
+    server_clock: Arc<ServerClock>,
     read_variable: impl Fn(&str) -> Option<String>,
 ) -> Result<AmazonS3> {
     tokio_rustls::rustls::crypto::ring::default_provider().install_default().ok();
@@ -88,7 +90,11 @@ pub(crate) fn open_bucket(
     let options = ClientOptions::new().with_timeout_disabled();
     let mut builder = AmazonS3Builder::new()
         .with_client_options(options.with_allow_http(is_plain_http).with_no_system_certificates(is_plain_http))
-        .with_http_connector(ClockCorrection { credentials: credentials.clone(), region: access.region.clone() })
+        .with_http_connector(ClockCorrection {
+            credentials: credentials.clone(),
+            region: access.region.clone(),
+            server_clock,
+        })
         .with_credentials(credentials)
         .with_bucket_name(bucket)
         .with_region(&access.region)
@@ -155,7 +161,8 @@ mod tests {
         let (url, requests) = start_server(|_| STORED_RESPONSE.into());
         let access =
             S3Access { session_token: Some("token".into()), kms_key_id: Some("alias/a".into()), ..create_access(url) };
-        put_object(&open_bucket("bucket", &access, |_| panic!("the environment is read")).unwrap()).unwrap();
+        put_object(&open_bucket("bucket", &access, Arc::default(), |_| panic!("the environment is read")).unwrap())
+            .unwrap();
         let headers = requests.recv().unwrap();
         for (name, expected_value) in [
             ("x-amz-security-token", "token"),
@@ -173,10 +180,19 @@ mod tests {
             true => STORED_RESPONSE.into(),
             false => "403 Forbidden\r\nDate: Mon, 01 Jan 2001 12:00:30 GMT\r\n\r\n".into(),
         });
-        let bucket = open_bucket("bucket", &create_access(url), |_| None).unwrap();
+        let bucket = open_bucket("bucket", &create_access(url), Arc::default(), |_| None).unwrap();
         (0..2).for_each(|_| put_object(&bucket).unwrap());
         let is_corrected = |headers: Headers| headers["authorization"].contains("KEY/20010101/eu-west-1/s3/");
         assert_eq!(Vec::from_iter(requests.try_iter().map(is_corrected)), [false, true, true]);
+    }
+
+    #[test]
+    fn test_date_of_a_successful_response_shows_the_clock_of_the_server() {
+        let date_header = "\r\nDate: Thu, 01 Jan 1970 01:00:00 GMT\r\n";
+        let (url, _requests) = start_server(move |_| STORED_RESPONSE.replacen("\r\n", date_header, 1));
+        let server_clock = Arc::<ServerClock>::default();
+        put_object(&open_bucket("bucket", &create_access(url), server_clock.clone(), |_| None).unwrap()).unwrap();
+        assert_eq!(server_clock.estimate_time().map(|times| times.start().as_secs() / 3_600), Some(1));
     }
 
     #[test]
@@ -199,13 +215,13 @@ mod tests {
         };
         let (url, requests) = start_server(|_| STORED_RESPONSE.into());
         let access = S3Access { uses_node_credentials: true, ..create_access(url) };
-        let bucket = open_bucket("bucket", &access, read_variable).unwrap();
+        let bucket = open_bucket("bucket", &access, Arc::default(), read_variable).unwrap();
         for expected_key in ["KEY1/", "KEY2/", "KEY2/"] {
             put_object(&bucket).unwrap();
             assert!(requests.recv().unwrap()["authorization"].contains(expected_key), "expected_key={expected_key}");
         }
         let read_variable = |name: &str| (name == "AWS_EC2_METADATA_DISABLED").then(|| "true".into());
-        let error = open_bucket("bucket", &access, read_variable).unwrap_err();
+        let error = open_bucket("bucket", &access, Arc::default(), read_variable).unwrap_err();
         assert!(error.to_string().contains("has no AWS credentials"), "error={error}");
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! The library signs with the local clock and has no setting for that, so its requests are signed again here.
 
+use crate::server_clock::ServerClock;
 use async_trait::async_trait;
 use aws_sigv4::http_request::{
     PayloadChecksumKind, PercentEncodingMode, SignableBody, SignableRequest, SigningSettings, UriPathNormalizationMode,
@@ -15,8 +16,9 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use std::error::Error;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 /// A refusal is attributed to the date if the server's clock differs by more. S3 tolerates 15 minutes.
 const MIN_SKEW_SECONDS: u64 = 4 * 60;
@@ -27,6 +29,7 @@ const BODY_DIGEST_HEADER: &str = "x-amz-content-sha256";
 pub(crate) struct ClockCorrection {
     pub credentials: AwsCredentialProvider,
     pub region: String,
+    pub server_clock: Arc<ServerClock>,
 }
 
 impl HttpConnector for ClockCorrection {
@@ -63,7 +66,13 @@ impl CorrectingClient {
                 self.sign_request(&mut request, SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds as u64));
             result.await.map_err(|error| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(error)))?;
         }
-        self.client.execute(request).await
+        let sent_at = Instant::now();
+        let response = self.client.execute(request).await?;
+        // An error can be that of a proxy.
+        if response.status().is_success() {
+            self.settings.server_clock.record_response(sent_at, response.headers());
+        }
+        Ok(response)
     }
 
     async fn sign_request(

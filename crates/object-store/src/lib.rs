@@ -3,6 +3,7 @@
 mod bucket;
 mod clock_correction;
 mod listing;
+mod server_clock;
 
 use bucket::{has_valid_address, open_bucket};
 use bytes::Bytes;
@@ -13,10 +14,14 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
+use server_clock::ServerClock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::VecDeque,
+    ops::{Range, RangeInclusive},
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
@@ -56,14 +61,17 @@ pub struct ObjectArchive {
     request_timeout: Duration,
     /// The bytes per second below which an upload times out.
     upload_rate: Arc<AtomicU64>,
+    server_clock: Arc<ServerClock>,
 }
 
 fn open_prefix(
     bucket: &str,
     prefix: &str,
     access: &S3Access,
+    server_clock: Arc<ServerClock>,
 ) -> object_store::Result<(Arc<dyn ObjectStore>, ListingRoot)> {
-    let (bucket, prefix) = (open_bucket(bucket, access, |name| std::env::var(name).ok())?, Path::parse(prefix)?);
+    let (bucket, prefix) =
+        (open_bucket(bucket, access, server_clock, |name| std::env::var(name).ok())?, Path::parse(prefix)?);
     Ok((Arc::new(PrefixStore::new(bucket.clone(), prefix.clone())), ListingRoot::Bucket { bucket, prefix }))
 }
 
@@ -80,13 +88,14 @@ impl ObjectArchive {
             return Ok(client.clone());
         }
         let create_error = |problem: &str| BackupError::Permanent(format!("{}: {problem}", location.url));
+        let server_clock = Arc::<ServerClock>::default();
         let store = match (location.url.split_once("://"), &location.s3_access) {
             (Some(("file", path)), _) if path.starts_with('/') => open_directory(path),
             (Some(("s3", path)), Some(access))
                 if let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""))
                     && has_valid_address(bucket, access) =>
             {
-                open_prefix(bucket, prefix, access)
+                open_prefix(bucket, prefix, access, server_clock.clone())
             }
             (Some(("s3", _)), _) => return Err(create_error("the bucket, region, endpoint or access key is invalid")),
             _ => return Err(create_error("expected file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX")),
@@ -99,6 +108,7 @@ impl ObjectArchive {
             request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
             request_timeout: REQUEST_TIMEOUT,
             upload_rate: Arc::new(AtomicU64::new(MAX_UPLOAD_RATE)),
+            server_clock,
         };
         clients.push_front(client.clone());
         clients.truncate(MAX_CACHED_CLIENT_COUNT);
@@ -247,6 +257,10 @@ impl Archive for ObjectArchive {
             self.run_request(name, self.request_timeout, async |store, path| store.head(&path).await).await?;
         // The library gives the epoch for a response without `Last-Modified`.
         Ok(u64::try_from(metadata.last_modified.timestamp()).ok().filter(|&unix_seconds| unix_seconds > 0))
+    }
+
+    fn estimate_server_time(&self) -> Option<RangeInclusive<Duration>> {
+        self.server_clock.estimate_time()
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {

@@ -14,6 +14,7 @@ use crate::archiving::gaps::{GapCause, record_gap};
 use crate::archiving::history::{HistoryGuard, Verdict};
 use crate::archiving::lease_expiry::LeaseCounts;
 use crate::archiving::points::bounds::compute_bounds;
+use crate::archiving::points::clock::AgreedClock;
 use crate::archiving::points::point_log::{is_later_point, run_point_log};
 use crate::archiving::points::samples::{Sample, Samples, is_same_table};
 use crate::archiving::retention::{RetainedBase, record_base};
@@ -29,7 +30,7 @@ use crate::cluster::requests::{call_archive, create_response_error, list_data_gr
 use crate::cluster::state::StoredState;
 use crate::cluster::task::run_task;
 use crate::format::block::Block;
-use crate::format::evidence::TimeEvidence;
+use crate::format::evidence::{ClockStatus, TimeEvidence};
 use crate::format::manifest::{Base, Manifest};
 use crate::{BackupError, Host, Result};
 use coppicedb_model::TableId;
@@ -124,6 +125,7 @@ impl Manifest {
 
 struct Archiver<'a, H: Host> {
     host: &'a H,
+    clock: &'a AgreedClock,
     /// The points of the replicated log.
     pending: Samples,
     base_scan: RefCell<BackgroundWork<'a, (Base, Vec<Block>)>>,
@@ -136,10 +138,16 @@ struct Archiver<'a, H: Host> {
 }
 
 /// Runs rounds until the backup stops or another coordinator takes over.
-pub(crate) async fn run_rounds(host: &impl Host, samples: &Samples, state: StoredState<Option<Backup>>) -> Result<()> {
+pub(crate) async fn run_rounds(
+    host: &impl Host,
+    clock: &AgreedClock,
+    samples: &Samples,
+    state: StoredState<Option<Backup>>,
+) -> Result<()> {
     let Some(backup) = state.value.clone().filter(|backup| backup.is_running(&host.get_map())) else { return Ok(()) };
     let archiver = Archiver {
         host,
+        clock,
         pending: Samples::default(),
         base_scan: RefCell::new(BackgroundWork::IDLE),
         scan_progress: Rc::default(),
@@ -275,6 +283,7 @@ impl<H: Host> Archiver<'_, H> {
             Some(name) => Manifest::read_object(&archive, name).await?,
             None => Manifest::default(),
         };
+        let server_lead_seconds = self.clock.measure_server_lead(self.host, &archive);
         let previous_name = backup.manifest_name.clone();
         let mut manifest =
             Manifest { number: number + 1, previous_name, positions, base, log_bytes, ..Manifest::default() };
@@ -338,7 +347,7 @@ impl<H: Host> Archiver<'_, H> {
             if !had_base && manifest.base.is_some() {
                 backup.base_timestamp = Some(read_timestamp(self.host).await?);
             }
-            self.publish_points(&mut manifest, backup, cut, &unlogged_ids);
+            self.publish_points(&mut manifest, backup, cut, &unlogged_ids, server_lead_seconds);
         }
         let scan_error = self.scan_progress.borrow().error.clone().filter(|_| manifest.base.is_none());
         let scan_message = scan_error.map(|error| format!("the scan of the tables repeats a task: {error}"));
@@ -405,6 +414,7 @@ impl<H: Host> Archiver<'_, H> {
         backup: &mut Backup,
         cut: Timestamp,
         unlogged_ids: &BTreeSet<TableId>,
+        server_lead_seconds: Option<i64>,
     ) {
         let Some(base) = manifest.base.clone() else { return };
         let mut samples: Vec<Sample> = Vec::new();
@@ -433,6 +443,8 @@ impl<H: Host> Archiver<'_, H> {
                 record_gap(&mut backup.gaps, previous.unix_seconds, point, cause);
             }
             backup.includes_writes_before_ms = bounds.includes_writes_before_ms;
+            let clock_status =
+                server_lead_seconds.map_or(clock_status, |lead_seconds| ClockStatus::Disputed { lead_seconds });
             let header = manifest.header.get_or_insert_default();
             header.time_evidence.insert(point.unix_seconds, TimeEvidence { bounds, clock_status });
             samples.push(sample.clone());

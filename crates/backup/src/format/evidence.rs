@@ -2,9 +2,12 @@
 
 use crate::{format_unix_ms, format_unix_time};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// A chosen time is refused if a bound of its point is further than this from it.
 const MAX_BOUND_DISTANCE_MS: u64 = 10_000;
+/// A chosen time is refused if the clock of the destination's server was further than this from the machines' clocks.
+pub(crate) const MAX_SERVER_DISTANCE: Duration = Duration::from_secs(10);
 
 /// The real-time interval of a restore point, in Unix milliseconds. A bound is `None` if it is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ pub(crate) enum ClockStatus {
     /// Two machines agreed on it, or the cluster had one machine, whose clock was synchronized.
     #[default]
     Confirmed,
-    /// No two machines agreed on it. The most distant clock was `lead_seconds` ahead.
+    /// No two machines agreed on it, or the server of the destination did not. The most distant clock was `lead_seconds` ahead.
     Disputed { lead_seconds: i64 },
     /// The cluster had other machines, and none answered.
     OthersUnreachable,
@@ -62,5 +65,7 @@ impl TimeEvidence {
 
 pub(crate) fn describe_dispute(unix_seconds: u64, lead_seconds: i64) -> String {
     let other_time = format_unix_time(unix_seconds.saturating_add_signed(lead_seconds));
-    format!("the machines' clocks disagreed on that second; by another clock, items can have the state of {other_time}")
+    format!(
+        "the clocks disagreed on that second; by that of another machine or of the object store, items can have the state of {other_time}"
+    )
 }

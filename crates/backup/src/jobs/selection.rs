@@ -1,6 +1,6 @@
 //! Finds the point that a restore or an export reads, and what the archive cannot vouch for in it.
 
-use crate::format::evidence::{ClockStatus, describe_dispute};
+use crate::format::evidence::{ClockStatus, MAX_SERVER_DISTANCE, describe_dispute};
 use crate::format::listing::list_own_objects;
 use crate::format::manifest::{MANIFEST_DIRECTORY, Manifest, RestorePoint, parse_name_numbers};
 use crate::jobs::expired_manifests::find_expired_manifests;
@@ -11,8 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const AMBIGUITY_MESSAGE: &str = "the backup has that second twice, because a clock was set back or a copy of the \
                                  cluster wrote to it; the state that was archived last applies";
-/// A manifest may have a second that is this much later than its upload.
-const MAX_CLOCK_LEAD_SECONDS: u64 = 10;
 
 /// The operator's choice of a point.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -107,7 +105,7 @@ fn create_uncertainty_error(unix_seconds: u64, uncertainties: &[String], accepte
 /// nothing, since an upload can be late, and a copy of the archive has later times.
 async fn find_clock_lead(archive: &impl Archive, name: &str, last_seconds: u64) -> Result<Option<String>> {
     let lead_seconds = archive.fetch_upload_time(name).await?.map(|time| last_seconds.saturating_sub(time));
-    Ok(lead_seconds.filter(|&seconds| seconds > MAX_CLOCK_LEAD_SECONDS).map(|seconds| {
+    Ok(lead_seconds.filter(|&seconds| seconds > MAX_SERVER_DISTANCE.as_secs()).map(|seconds| {
         format!(
             "the clocks disagreed: those of the cluster were about {seconds} s ahead of the object store's, so if that one \
              was right, add {seconds} s to --time"
@@ -151,18 +149,18 @@ impl Selection {
         if let Some(evidence) = selection.manifest.get_time_evidence(selection.point) {
             let mut uncertainties = evidence.list_uncertainties(unix_seconds);
             uncertainties.extend(ambiguity);
-            if time.is_some() && !allow_uncertain && !uncertainties.is_empty() {
-                let accepted_times =
-                    find_nearest_times(archive, manifests, unix_seconds, Requirement::from_choice(choice)).await;
-                return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
-            }
             let name = &selection.manifest_name;
-            if let Some(lead) = find_clock_lead(archive, name, manifests[name].1).await? {
-                // The nearest times would have the same lead.
-                if time.is_some() && !allow_uncertain {
-                    return Err(create_uncertainty_error(unix_seconds, &[lead], Vec::new()));
-                }
-                uncertainties.push(lead);
+            let lead = find_clock_lead(archive, name, manifests[name].1).await?;
+            uncertainties.extend(lead.clone());
+            if time.is_some() && !allow_uncertain && !uncertainties.is_empty() {
+                let accepted_times = match lead {
+                    // The nearest times would have the same lead.
+                    Some(_) => Vec::new(),
+                    None => {
+                        find_nearest_times(archive, manifests, unix_seconds, Requirement::from_choice(choice)).await
+                    }
+                };
+                return Err(create_uncertainty_error(unix_seconds, &uncertainties, accepted_times));
             }
             selection.diagnostics.warnings = uncertainties;
             if evidence.clock_status == ClockStatus::Unsynchronized {

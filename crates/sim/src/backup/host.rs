@@ -38,7 +38,7 @@ pub(super) struct MemoryArchive {
     /// The error of the store's clock. Without one, it is like a directory.
     pub clock_error_seconds: Rc<Cell<Option<i64>>>,
     /// The time of each upload, by that clock.
-    upload_times: Rc<RefCell<BTreeMap<String, u64>>>,
+    pub upload_times: Rc<RefCell<BTreeMap<String, u64>>>,
 }
 
 impl MemoryArchive {
@@ -109,6 +109,12 @@ impl Archive for MemoryArchive {
 
     async fn fetch_upload_time(&self, name: &str) -> Result<Option<u64>> {
         Ok(self.upload_times.borrow().get(name).copied())
+    }
+
+    fn estimate_server_time(&self) -> Option<std::ops::RangeInclusive<Duration>> {
+        let unix_seconds = START_UNIX_SECONDS + self.simulation.get_time().as_secs();
+        let unix_seconds = unix_seconds.saturating_add_signed(self.clock_error_seconds.get()?);
+        Some(Duration::from_secs(unix_seconds)..=Duration::from_secs(unix_seconds + 1))
     }
 
     async fn delete_object(&self, name: &str) -> Result<()> {

@@ -1,8 +1,8 @@
 //! The clock that names the seconds of a backup. It follows the median of three machines' wall clocks.
 
-use crate::Host;
 use crate::cluster::requests::read_timestamp;
-use crate::format::evidence::ClockStatus;
+use crate::format::evidence::{ClockStatus, MAX_SERVER_DISTANCE};
+use crate::{Archive, Host};
 use coppicedb_protocol::{PeerClockBounds, Timestamp};
 use std::{cell::Cell, collections::BTreeSet, ops::RangeInclusive, time::Duration};
 
@@ -119,6 +119,14 @@ impl AgreedClock {
                 self.adjustment.set(Some(adjustment));
             }
         }
+    }
+
+    /// Returns how far the clock of the server of `archive` is ahead of this one, if they differ by more than
+    /// [`MAX_SERVER_DISTANCE`] either way.
+    pub fn measure_server_lead(&self, host: &impl Host, archive: &impl Archive) -> Option<i64> {
+        let (time, server_times) = (self.read_time(host)?, archive.estimate_server_time()?);
+        let nearest = time.clamp(*server_times.start(), *server_times.end());
+        (nearest.abs_diff(time) > MAX_SERVER_DISTANCE).then(|| nearest.as_secs() as i64 - time.as_secs() as i64)
     }
 
     fn estimate_time(&self, host: &impl Host) -> Duration {

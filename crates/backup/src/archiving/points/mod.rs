@@ -1,7 +1,7 @@
 //! Records a restore point for each second, and proves what it can about its real time.
 
 pub(crate) mod bounds;
-mod clock;
+pub(crate) mod clock;
 mod controller_outage;
 mod group_clocks;
 pub(crate) mod missing_points;

@@ -256,8 +256,8 @@ pub(crate) fn find_backup_table(host: &impl Host) -> Option<TableId> {
 }
 
 /// Appends a sample for each second in which a backup runs and this node can become its coordinator.
-pub(crate) async fn collect_samples(host: &impl Host, samples: &Samples) {
-    let (clock, group_clocks) = (&AgreedClock::default(), &GroupClocks::default());
+pub(crate) async fn collect_samples(host: &impl Host, clock: &AgreedClock, samples: &Samples) {
+    let group_clocks = &GroupClocks::default();
     let outage = ControllerOutage::default();
     let is_needed = || find_controller_rank(host).is_some() && find_backup_table(host).is_some();
     let wait_for_second = async |()| {

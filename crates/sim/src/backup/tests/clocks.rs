@@ -80,13 +80,38 @@ fn test_restore_refuses_a_second_that_all_clocks_showed_before_the_object_store(
 }
 
 #[test]
-fn test_restore_accepts_an_object_store_whose_clock_is_ahead_or_slightly_behind() {
+fn test_restore_refuses_a_second_on_which_all_clocks_differed_from_the_object_store_also_from_a_copy() {
+    for error_seconds in [-30, 30] {
+        run_test(async move |check| {
+            check.host.archive.clock_error_seconds.set(Some(0));
+            check.host.set_clock_errors(error_seconds, error_seconds);
+            check.sleep_seconds(60).await;
+            let time = check.host.get_true_unix_seconds().saturating_add_signed(error_seconds);
+            check.sleep_seconds(60).await;
+            check.host.archive.upload_times.borrow_mut().values_mut().for_each(|upload_time| *upload_time += 3_600);
+            check.check_refusal(time, "or of the object store").await.map(drop)
+        });
+    }
+}
+
+#[test]
+fn test_restore_accepts_a_late_upload_a_small_difference_from_the_object_store_and_one_wrong_machine() {
     run_test(async |check| {
         check.put_item(1).await?;
-        for error_seconds in [3_600, 0, -10] {
+        for (error_seconds, delay_seconds, own_error_seconds) in
+            [(0, 3_600, 0), (0, 0, 0), (-10, 0, 0), (10, 0, 0), (0, 0, -30)]
+        {
             check.host.archive.clock_error_seconds.set(Some(error_seconds));
+            check.host.set_clock_errors(own_error_seconds, 0);
             let time = check.pass_second().await;
             check.wait_until_archived().await?;
+            check
+                .host
+                .archive
+                .upload_times
+                .borrow_mut()
+                .values_mut()
+                .for_each(|upload_time| *upload_time += delay_seconds);
             check.check_restored_items(Some(time), &[1]).await?;
         }
         Ok(())
