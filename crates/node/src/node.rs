@@ -99,6 +99,9 @@ impl Node {
     ) -> Result<Self, NodeError> {
         let NodeConfig { peer_address, api_url, machine, zone, mut replica, mut router, .. } = config;
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
+        // Such a write is also in its entry, the log's buffer and the queues to both followers.
+        replica.max_total_uncommitted_bytes =
+            replica.max_total_uncommitted_bytes.min((config.memory_bytes / 16) as usize);
         router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
 
         let budget = config.budget.unwrap_or_default();

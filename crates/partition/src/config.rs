@@ -62,7 +62,7 @@ pub struct PartitionConfig {
     pub chunk_size_bytes: usize,
     /// A migration is sealed only while the leaf records and intents of its range, which the seal logs, fit this size.
     pub max_handoff_bytes: usize,
-    /// Prepares that update large items are refused while the commits of earlier ones have yet to log this much.
+    /// Prepares whose commits will log much are refused while the commits of earlier ones have yet to log this much.
     pub max_pending_update_bytes: usize,
     /// The queueing delay above which a very hot leader suspends the requests for its migrating leaves.
     pub suspension_queueing_delay: Duration,

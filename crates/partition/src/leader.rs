@@ -275,7 +275,7 @@ impl GroupLeader for PartitionLeader {
         }
         self.scheduler.handle_timeouts(context, &mut self.group);
         self.scheduler.resume_paused_scan(context, &mut self.group);
-        // A call starts with a full batch only while the group changes its members or its leader.
+        // A call starts with a full batch only while the group changes its members or its leader, or has a backlog.
         if context.store.is_batch_full() {
             self.suspended_until = context.now + BACKGROUND_STEP_INTERVAL;
         } else if self.maintenance_timer.restart_if_due(context.now, MAINTENANCE_INTERVAL) {

@@ -136,8 +136,8 @@ pub trait GroupStore {
     /// Adds `effect` to the open batch.
     fn write(&mut self, effect: Effect);
 
-    /// Returns whether the open batch has reached its size limit. The logic then starts no further writes in this call,
-    /// so an entry exceeds the limit by one indivisible change at most.
+    /// Returns whether the open batch, or the group's unapplied entries, have reached their size limit. The logic then
+    /// starts no further writes in this call, so either exceeds its limit by one indivisible change at most.
     fn is_batch_full(&self) -> bool {
         false
     }

@@ -23,6 +23,8 @@ pub struct ReplicaConfig {
     /// The size of a group's unapplied writes above which it reports a backlog. A node whose write buffer is at its
     /// limit also accepts this much for the groups that need it.
     pub max_uncommitted_bytes: usize,
+    /// The size of all led groups' unapplied writes above which those with more than an equal part report a backlog.
+    pub max_total_uncommitted_bytes: usize,
     /// The memory of all groups' log entries above which the oldest are spilled to the disk, or else dropped.
     pub log_memory_bytes: usize,
     /// A replica may spill entries up to two thirds of its store's size, or up to this size if that is more.
@@ -49,6 +51,7 @@ impl Default for ReplicaConfig {
             max_batch_bytes: 1 << 20,
             max_uncommitted_entries: 8,
             max_uncommitted_bytes: 16 << 20,
+            max_total_uncommitted_bytes: usize::MAX,
             log_memory_bytes: 128 << 20,
             min_spill_limit_bytes: 0,
             snapshot_chunk_bytes: 256 << 10,

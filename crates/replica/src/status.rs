@@ -60,6 +60,8 @@ pub struct ReplicaStatistics {
     pub proposed_entry_count: u64,
     /// The size of the largest of those entries.
     pub largest_entry_bytes: usize,
+    /// The most unapplied writes that the leader of a data group has had.
+    pub largest_unapplied_bytes: usize,
     /// Rounds of leadership confirmation that they started.
     pub confirmation_round_count: u64,
     /// Entries and confirmation rounds that were sent to every follower because the first ones were late.

@@ -4,6 +4,7 @@
 //! map. The version is stored, and each handoff carries it.
 
 mod queue;
+pub(crate) mod shared_items;
 mod tombstones;
 
 pub(crate) use queue::build_queue_range;
@@ -15,6 +16,7 @@ use coppicedb_protocol::{
 };
 use queue::FeedQueue;
 use serde::{Deserialize, Serialize};
+use shared_items::HolderSweep;
 use std::{collections::BTreeMap, time::Duration};
 use tombstones::Tombstones;
 
@@ -40,6 +42,7 @@ pub(crate) struct Feeds {
     /// The sequence of the latest record or mark.
     latest_sequence: Timestamp,
     queues: BTreeMap<TableId, FeedQueue>,
+    holder_sweep: HolderSweep,
     tombstones: BTreeMap<TableId, Tombstones>,
     watermarks: BTreeMap<TableId, Watermarks>,
     /// The time of the latest mark, by the rank of its sender.
@@ -59,6 +62,7 @@ impl Feeds {
             arrival_sequence: RecordKind::FeedArrival.load_records(store).pop().unwrap_or_default(),
             latest_sequence: Timestamp::default(),
             queues: FeedQueue::load_all(store),
+            holder_sweep: HolderSweep::new(),
             tombstones: Tombstones::load_all(store),
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
@@ -232,6 +236,10 @@ impl Feeds {
         }
         for (_, queue) in self.queues.extract_if(.., |&feed_id, _| map.is_table_dropped(feed_id)) {
             queue.delete_queue(context.store);
+            self.holder_sweep = HolderSweep::new();
+        }
+        if context.format_version >= shared_items::MIN_SHARING_FORMAT_VERSION {
+            self.holder_sweep.run_step(context.store, |feed_id| self.queues.contains_key(&feed_id));
         }
         for (_, tombstones) in self.tombstones.extract_if(.., |&feed_id, _| map.is_table_deleted(feed_id)) {
             tombstones.delete_floor(context.store);

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a record is removed only by its acknowledgment, or by the deletion of its feed.
 
+use super::shared_items::{MIN_SHARED_BYTES, get_referenced_bytes, release_shared_item};
 use crate::layout::{FEED_QUEUES, RecordKind};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, get_next_key};
 use coppicedb_protocol::{Effect, FeedWrites, GroupStore, QueueBatch, Timestamp, decode_stored, encode};
@@ -71,6 +72,11 @@ fn parse_sequence(key: &[u8]) -> Timestamp {
     Timestamp(KeyPosition::from_key(key).hash)
 }
 
+/// Returns the size of the record `value`, which encodes `writes`, as it will be delivered.
+fn measure_record(value: &[u8], writes: &FeedWrites) -> usize {
+    value.len() + get_referenced_bytes(writes)
+}
+
 /// Returns the highest sequence whose key is below `bound`.
 fn compute_sequence_before(bound: &[u8]) -> Timestamp {
     Timestamp(parse_sequence(bound).0 - u64::from(bound.len() <= POSITION_BYTES))
@@ -126,8 +132,9 @@ impl FeedQueue {
             self.record.head = Timestamp(sequence.0 - 1);
         }
         let value = encode(writes);
-        self.record.size_bytes += value.len() as u64;
-        self.tail.push_record(sequence, value.len());
+        let size_bytes = measure_record(&value, writes);
+        self.record.size_bytes += size_bytes as u64;
+        self.tail.push_record(sequence, size_bytes);
         store.write(Effect::Insert { column: FEED_QUEUES, key: build_queue_key(self.record.feed_id, sequence), value });
         if self.saved_bytes.is_none_or(|saved_bytes| self.record.size_bytes > saved_bytes + MAX_UNSAVED_BYTES) {
             self.save(store);
@@ -148,8 +155,9 @@ impl FeedQueue {
         let mut size_bytes = 0;
         if !range.is_empty() {
             let pause_key = store.scan_step(FEED_QUEUES, &range, Direction::Forward, &mut |key, value| {
-                batch.records.push((parse_sequence(key), decode_stored(value)));
-                size_bytes += value.len();
+                let writes = decode_stored(value);
+                size_bytes += measure_record(value, &writes);
+                batch.records.push((parse_sequence(key), writes));
                 batch.paused_at = (size_bytes >= max_bytes).then(|| parse_sequence(key));
                 batch.paused_at.is_none()
             });
@@ -164,11 +172,14 @@ impl FeedQueue {
             let size_bytes = if sequence > self.tail.after {
                 self.tail.remove_record(sequence)
             } else {
-                store.get(FEED_QUEUES, &key).map(|value| value.len())
+                store.get(FEED_QUEUES, &key).map(|value| measure_record(&value, &decode_stored(&value)))
             };
             if let Some(size_bytes) = size_bytes {
                 self.record.size_bytes = self.record.size_bytes.saturating_sub(size_bytes as u64);
                 store.write(Effect::Delete { column: FEED_QUEUES, key });
+                if size_bytes >= MIN_SHARED_BYTES {
+                    release_shared_item(store, sequence, self.record.feed_id);
+                }
             }
         }
         self.advance_head(store);

@@ -2,11 +2,15 @@
 
 use super::Group;
 use crate::change_log::ArchiveSettings;
+use crate::feed::shared_items::{
+    MIN_SHARED_BYTES, MIN_SHARING_FORMAT_VERSION, get_referenced_bytes, insert_reference, resolve_reference,
+    store_shared_item,
+};
 use crate::migration::MigrationSource;
-use coppicedb_model::{Change, Item, Key, TableId, WriteKind};
+use coppicedb_model::{Change, IndexProjection, Item, Key, KeySchema, TableId, WriteKind};
 use coppicedb_protocol::{
-    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, GroupError, LeaderContext, Limit,
-    MAX_CAPTURING_GENERATION_COUNT, Overload, Prepare, Timestamp, Vote,
+    ArchivedToken, AttemptId, ChangeOrigin, ChangeRecord, ClusterMap, FeedRecord, FeedSchema, FeedWrites, GroupError,
+    GroupStore, LeaderContext, Limit, MAX_CAPTURING_GENERATION_COUNT, Overload, Prepare, StreamSchema, Timestamp, Vote,
 };
 
 /// Backfills, loads and time to live can fill this fraction of a feed's queue. The rest is for clients' writes.
@@ -32,6 +36,10 @@ pub(crate) struct AppliedChange<'a> {
     /// The commit timestamp. A loaded item has none.
     pub(crate) timestamp: Option<Timestamp>,
     pub(crate) cause: ChangeCause,
+}
+
+fn can_share_entries(context: &LeaderContext<'_>, item_bytes: usize) -> bool {
+    item_bytes >= MIN_SHARED_BYTES && context.format_version >= MIN_SHARING_FORMAT_VERSION
 }
 
 impl Group {
@@ -74,11 +82,71 @@ impl Group {
         }
         if let Some(table) = captured_table {
             let origin = self.build_origin(context, sequence, timestamp.unwrap_or(sequence), cause);
-            for feed in map.feeds.iterate_open_feeds(key) {
-                let writes = feed.derive_writes(&table.key_schema, origin, key, old_item, result);
-                self.feeds.enqueue_writes(context.store, feed.id, sequence, &writes);
+            let feeds = map.feeds.iterate_open_feeds(key);
+            let records =
+                feeds.map(|feed| (&**feed, feed.derive_writes(&table.key_schema, origin, key, old_item, result)));
+            match result.filter(|item| can_share_entries(context, item.as_bytes().len())) {
+                Some(item) => self.enqueue_large_item(context.store, sequence, &table.key_schema, item, records),
+                None => records
+                    .for_each(|(feed, writes)| self.feeds.enqueue_writes(context.store, feed.id, sequence, &writes)),
             }
         }
+    }
+
+    /// Queues `records`, and stores `item` once if that takes less space than their large index entries.
+    fn enqueue_large_item<'a>(
+        &mut self,
+        store: &mut dyn GroupStore,
+        sequence: Timestamp,
+        table_schema: &KeySchema,
+        item: &Item,
+        records: impl Iterator<Item = (&'a FeedRecord, FeedWrites)>,
+    ) {
+        let mut referring_records = Vec::new();
+        for (feed, mut writes) in records {
+            if let FeedSchema::Index(index) = &feed.definition.schema {
+                insert_reference(&mut writes);
+                if get_referenced_bytes(&writes) > 0 {
+                    referring_records.push((feed.id, index, writes));
+                    continue;
+                }
+            }
+            self.feeds.enqueue_writes(store, feed.id, sequence, &writes);
+        }
+        let entry_bytes: usize = referring_records.iter().map(|(_, _, writes)| get_referenced_bytes(writes)).sum();
+        let is_shared = entry_bytes > item.as_bytes().len();
+        if is_shared {
+            let holder_ids: Vec<_> = referring_records.iter().map(|&(feed_id, ..)| feed_id).collect();
+            store_shared_item(store, sequence, item, &holder_ids);
+        }
+        for (feed_id, index, mut writes) in referring_records {
+            if !is_shared {
+                resolve_reference(&mut writes, index, table_schema, item);
+            }
+            self.feeds.enqueue_writes(store, feed_id, sequence, &writes);
+        }
+    }
+
+    /// Returns about the most that [`Self::log_change`] logs for `key`, if its old and its new item have up to
+    /// `item_bytes` each.
+    pub(crate) fn estimate_capture_bytes(&self, context: &LeaderContext<'_>, key: &[u8], item_bytes: usize) -> usize {
+        let archived_bytes = if self.change_log.is_logging() { item_bytes } else { 0 };
+        if !context.map.feeds.is_captured_key(key) {
+            return archived_bytes;
+        }
+        let (mut entry_bytes, mut other_bytes) = (0, archived_bytes);
+        for feed in context.map.feeds.iterate_open_feeds(key) {
+            other_bytes += 2 * key.len();
+            match &feed.definition.schema {
+                FeedSchema::Index(index) if index.projection == IndexProjection::KeysOnly => {}
+                FeedSchema::Index(_) => entry_bytes += item_bytes,
+                FeedSchema::Stream(StreamSchema { view_type, .. }) => {
+                    let image_count = usize::from(view_type.has_old_image()) + usize::from(view_type.has_new_image());
+                    other_bytes += image_count * item_bytes;
+                }
+            }
+        }
+        other_bytes + if can_share_entries(context, item_bytes) { entry_bytes.min(item_bytes) } else { entry_bytes }
     }
 
     pub(crate) fn build_origin(

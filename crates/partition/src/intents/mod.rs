@@ -73,8 +73,9 @@ impl IntentTable {
         self.0.get(&attempt)?.iter().map(|intent| &intent.record).find(|record| record.key == *key)
     }
 
-    fn has_action(&self, attempt: AttemptId) -> bool {
-        self.0.get(&attempt).into_iter().flatten().any(|intent| matches!(intent.record.state, IntentState::Action(_)))
+    fn has_item_intent(&self, attempt: AttemptId) -> bool {
+        let mut states = self.0.get(&attempt).into_iter().flatten().map(|intent| &intent.record.state);
+        states.any(|state| matches!(state, IntentState::Action(_)) || state.has_staged_item())
     }
 
     fn find_intent(&mut self, attempt: AttemptId, key: &Key) -> Option<&mut Intent> {
@@ -324,7 +325,7 @@ impl Intents {
     /// The only way to end a lock. The caller has just logged the event that ends the intent.
     fn unlock_item(&mut self, store: &dyn GroupStore, attempt: AttemptId, key: &Key) -> Option<Item> {
         self.unlocks.record_unlock(store, key);
-        if self.pending_updates.contains_attempt(attempt) && !self.table.has_action(attempt) {
+        if self.pending_updates.contains_attempt(attempt) && !self.table.has_item_intent(attempt) {
             self.pending_updates.remove_attempt(attempt);
         }
         self.locks.unlock_item(attempt, key)

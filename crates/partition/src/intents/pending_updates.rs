@@ -1,6 +1,7 @@
-//! Counts the bytes that the commits of prepared updates will log.
+//! Counts the bytes that the commits of prepared writes will log.
 //!
-//! An update's prepare logs only its action, so no backlog shows that work before the commit, which cannot be refused.
+//! A prepare logs neither an updated item nor the copies for feeds and the backup, so no backlog shows that work before the
+//! commit, which cannot be refused.
 
 use coppicedb_protocol::{AttemptId, MonotonicTime};
 use rustc_hash::FxHashMap;
@@ -13,7 +14,7 @@ const MAX_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct PendingUpdates {
-    /// The size of each attempt's updated items, and the time of its prepare.
+    /// The bytes that each attempt's commit will log, and the time of its prepare.
     attempts: FxHashMap<AttemptId, (usize, MonotonicTime)>,
     total_bytes: usize,
 }

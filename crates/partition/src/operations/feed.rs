@@ -9,6 +9,7 @@ use super::feed_waits::FeedWait;
 use super::hash_key_order::await_intents;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier};
 use crate::feed::build_queue_range;
+use crate::feed::shared_items::resolve_references;
 use crate::group::{ChangeCause, Group, build_scan, check_items_known};
 use crate::layout::{FEED_QUEUES, ITEMS};
 use crate::shape::Access;
@@ -78,7 +79,7 @@ impl<'a> FeedExecutor<'a> {
                 let max_bytes = self.group.config.chunk_size_bytes;
                 let queue = feeds.find_queue(*feed_id);
                 let batch = queue.map(|queue| queue.read_batch(context.store, *after, *through, max_bytes));
-                FeedResponse::Batch(batch.unwrap_or_default())
+                FeedResponse::Batch(resolve_references(context, *feed_id, batch.unwrap_or_default())?)
             }
             FeedRequest::AcknowledgeQueue { feed_id, sequences } => {
                 if let Some(queue) = feeds.find_queue(*feed_id) {

@@ -16,8 +16,8 @@ use crate::tree::Usage;
 use coppicedb_model::{Item, Key, MAX_ITEM_BYTES, WriteAction, WriteFailure, WriteKind};
 use coppicedb_protocol::{
     AttemptId, Barrier, GroupError, GroupRequest, GroupResponse, ItemWrite, Keys, LeaderContext, LeaderOutput,
-    LedgerWrite, Limit, MAX_TRANSACTION_BYTES, MonotonicTime, Overload, Prepare, RequestId, Timestamp, Vote,
-    WriteRejection, limit_returned_items,
+    LedgerWrite, Limit, MAX_TRANSACTION_BYTES, Overload, Prepare, RequestId, Timestamp, Vote, WriteRejection,
+    limit_returned_items,
 };
 use smallvec::SmallVec;
 
@@ -139,7 +139,7 @@ impl<'a> Preparer<'a> {
             return block_on(read_locked_keys);
         }
         if !is_rejected {
-            self.admit_updates(context.now, prepare, &item_sizes).map_err(BlockReason::Refusal)?;
+            self.admit_updates(context, prepare, &item_sizes).map_err(BlockReason::Refusal)?;
         }
 
         for key in prepare.iterate_keys() {
@@ -197,16 +197,24 @@ impl<'a> Preparer<'a> {
         })
     }
 
+    /// Reserves what the commit of `prepare` will log: its updated items, and the copies for feeds and the backup.
     fn admit_updates(
         &mut self,
-        now: MonotonicTime,
+        context: &LeaderContext<'_>,
         prepare: &Prepare,
         item_sizes: &[PeakItemSize],
     ) -> Result<(), GroupError> {
-        let updates = prepare.writes.iter().zip(item_sizes).filter(|(write, _)| is_update(write));
-        let size_bytes = updates.map(|(_, size)| size.encoded_bytes).sum();
+        let estimate_commit_bytes = |(write, size): (&ItemWrite, &PeakItemSize)| {
+            let estimate_capture = || self.group.estimate_capture_bytes(context, &write.key, size.encoded_bytes);
+            match write.action.kind {
+                WriteKind::Check => 0,
+                WriteKind::Update(_) => size.encoded_bytes + estimate_capture(),
+                WriteKind::Put(_) | WriteKind::Delete => estimate_capture(),
+            }
+        };
+        let size_bytes = prepare.writes.iter().zip(item_sizes).map(estimate_commit_bytes).sum();
         self.check_update_limit(|| size_bytes)?;
-        self.group.intents.pending_updates.add_prepare(prepare.attempt, size_bytes, now);
+        self.group.intents.pending_updates.add_prepare(prepare.attempt, size_bytes, context.now);
         Ok(())
     }
 

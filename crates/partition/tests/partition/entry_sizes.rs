@@ -9,7 +9,7 @@ const PADDING_BYTES: usize = 400_000;
 /// A full batch, and one more item.
 const MAX_ENTRY_BYTES: usize = 1_500_000;
 
-fn create_large_put(key: &Key) -> ItemWrite {
+pub fn create_large_put(key: &Key) -> ItemWrite {
     let json = format!(r#"{{"gold":{{"N":"0"}},"padding":{{"S":"{}"}}}}"#, "x".repeat(PADDING_BYTES));
     let mut write = create_put(key, 0);
     write.action.kind = WriteKind::Put(Item::from_json(&json).unwrap());
@@ -140,7 +140,7 @@ fn test_retry_records_of_one_item_take_a_bounded_multiple_of_its_size() {
 }
 
 /// Returns a cluster whose table has `feed_count` feeds that capture its changes.
-fn create_captured_cluster(feed_count: u32, schema: Option<FeedSchema>) -> Cluster {
+pub fn create_captured_cluster(feed_count: u32, schema: Option<FeedSchema>) -> Cluster {
     let mut cluster = crate::feeds::add_index(Cluster::new());
     let map = &mut cluster.map;
     let mut feed = (**map.feeds.iterate_table_feeds(TABLE).next().unwrap()).clone();
@@ -188,9 +188,7 @@ fn test_write_is_refused_while_too_many_streams_would_capture_it() {
     }
 }
 
-/// Admission counts the bytes of the request, which are under 1 KB.
 #[test]
-#[should_panic(expected = "known issue 661")]
 fn test_small_transaction_queues_no_copy_of_each_large_item_for_each_index() {
     let mut cluster = create_captured_cluster(20, None);
     let keys = create_keys(10);
@@ -206,5 +204,5 @@ fn test_small_transaction_queues_no_copy_of_each_large_item_for_each_index() {
     cluster.submit_request(ROOT, GroupRequest::Commit { attempt, keys: keys[..].into(), timestamp });
     cluster.advance_time(Duration::from_millis(1));
     let queued_bytes = cluster.count_stored_bytes() - initial_bytes;
-    assert!(queued_bytes <= 16 << 20, "known issue 661: queued_bytes={queued_bytes}");
+    assert!(queued_bytes <= 16 << 20, "queued_bytes={queued_bytes}");
 }

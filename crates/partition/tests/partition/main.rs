@@ -26,5 +26,6 @@ mod retention;
 mod revocations;
 mod salvage;
 mod shape;
+mod shared_items;
 mod transactions;
 mod write_order;

@@ -127,3 +127,24 @@ fn test_growing_update_of_a_small_item_is_counted_and_refused() {
     cluster.commit_key(attempt, &keys[0]);
     cluster.prepare_write(create_copy(&keys[1], 60));
 }
+
+#[test]
+fn test_copies_for_indexes_count_for_puts_and_deletes_too() {
+    let keys: Vec<_> = (0..3).map(|sort_key| create_key("player", sort_key)).collect();
+    let item = Item::from_json(&format!(r#"{{"gold":{{"N":"0"}},"payload":{{"S":"{}"}}}}"#, "x".repeat(ITEM_BYTES)));
+    let mut put = create_put(&keys[0], 0);
+    put.action.kind = WriteKind::Put(item.unwrap());
+    for has_index in [false, true] {
+        let (mut cluster, _) = create_large_items();
+        if has_index {
+            cluster = crate::feeds::add_index(cluster);
+        }
+        let attempt = cluster.prepare_write(put.clone());
+        cluster.prepare_write(create_delete(&keys[1]));
+        if has_index {
+            assert_refused(&mut cluster, &keys[2]);
+            cluster.commit_key(attempt, &keys[0]);
+        }
+        cluster.prepare_write(create_add(&keys[2], 1));
+    }
+}

@@ -43,14 +43,20 @@ impl ReplicaHost {
     }
 
     /// Returns the group's store, if this node leads it. All writes through one returned value share a log entry.
+    /// While the group's unapplied writes exceed their memory, the store reports a full batch.
     pub fn get_leader_store(&mut self, group_id: GroupId) -> Option<LeaderStore<'_>> {
+        let max_batch_bytes = self.context.config.max_batch_bytes;
+        let replica = self.replicas.touch_replica(group_id)?;
+        let unapplied_bytes = replica.leadership.as_ref()?.overlay.get_size_bytes();
+        // Client writes are refused one batch earlier, so the work that cannot be refused goes first.
+        let must_wait =
+            unapplied_bytes > max_batch_bytes && self.exceeds_memory_share(unapplied_bytes - max_batch_bytes);
         let replica = self.replicas.touch_replica(group_id)?;
         if let Some(leadership) = replica.leadership.as_mut().filter(|state| state.is_batch_full(&self.context)) {
             leadership.propose_batch(&mut replica.core, &mut self.context);
             replica.flush_raft(&mut self.context);
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
-        let max_batch_bytes = self.context.config.max_batch_bytes;
         let lacks_space = leadership.lacks_space(&replica.core, &self.context);
         let is_full = |&id| leadership.is_full(&replica.core, &self.context, id);
         let has_full_voter = lacks_space || replica.core.get_configuration().voters.iter().any(is_full);
@@ -58,7 +64,7 @@ impl ReplicaHost {
             &replica.core,
             &mut leadership.overlay,
             &mut self.context.storage,
-            max_batch_bytes,
+            if must_wait { 0 } else { max_batch_bytes },
             lacks_space,
             has_full_voter,
         ))
@@ -151,8 +157,23 @@ impl ReplicaHost {
     pub fn is_backlogged(&self, group_id: GroupId) -> bool {
         let Some(replica) = self.replicas.get_replica(group_id) else { return false };
         replica.get_serving_leadership().is_some_and(|leadership| {
-            leadership.overlay.get_size_bytes() > leadership.get_backlog_limit_bytes(&replica.core, &self.context)
+            let unapplied_bytes = leadership.overlay.get_size_bytes();
+            unapplied_bytes > leadership.get_backlog_limit_bytes(&replica.core, &self.context)
+                || self.exceeds_memory_share(unapplied_bytes)
         })
+    }
+
+    /// Returns whether a group may not have `unapplied_bytes` of writes. While all groups together exceed their limit, each
+    /// has an equal part of it and at least one batch, so a group whose quorum is slow delays no other.
+    fn exceeds_memory_share(&self, unapplied_bytes: usize) -> bool {
+        let config = &self.context.config;
+        if unapplied_bytes > config.max_uncommitted_bytes || unapplied_bytes <= config.max_batch_bytes {
+            return unapplied_bytes > config.max_uncommitted_bytes;
+        }
+        let leaderships = self.replicas.by_group.values().filter_map(|replica| replica.leadership.as_ref());
+        let sizes = leaderships.map(|leadership| leadership.overlay.get_size_bytes());
+        let max_bytes = config.max_total_uncommitted_bytes;
+        sizes.clone().sum::<usize>() > max_bytes && unapplied_bytes > max_bytes / sizes.count()
     }
 
     /// Returns whether this node leads the group, and should refuse its batch writes so that a slow follower keeps up.

@@ -19,7 +19,7 @@ mod transfer;
 
 use std::collections::VecDeque;
 
-use coppicedb_protocol::{Effect, LogIndex, MonotonicTime, NodeId, Term};
+use coppicedb_protocol::{Effect, GroupId, LogIndex, MonotonicTime, NodeId, Term};
 use raft::ProgressState;
 
 pub(crate) use self::barrier::BarrierProgress;
@@ -440,6 +440,10 @@ impl Leadership {
             let index = core.raft.raft_log.last_index() + 1;
             let entry = self.overlay.seal_batch(index);
             self.withheld_bytes += entry.data.len();
+            if core.group_id != GroupId::CONTROLLER {
+                let largest_bytes = &mut context.statistics.largest_unapplied_bytes;
+                *largest_bytes = self.overlay.get_size_bytes().max(*largest_bytes);
+            }
             self.next_entry_at = context.now + context.entry_interval;
             append_entry(core, context, entry);
             context.statistics.preferred_follower_count += self.list_preferred_followers(core).len() as u64;

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use coppicedb_protocol::{Barrier, ClusterMap, GroupId, NodeRecord};
+use coppicedb_model::Key;
+use coppicedb_protocol::{Barrier, ClusterMap, Column, Effect, GroupId, GroupStore, NodeRecord};
 use coppicedb_replica::{CommitCondition, ConditionState, ReplicaConfig, Role};
 
 use crate::harness::{Cluster, GROUP, MILLISECOND, Operation, SECOND};
@@ -186,6 +187,38 @@ fn test_lazy_writes_share_an_entry() {
         cluster.wait_until(|cluster| cluster.oracle.is_acknowledged(last_id)) < 2 * cluster.config.lazy_batch_delay
     );
     assert_eq!(cluster.get_host(0).get_statistics().proposed_entry_count, entry_count + 1);
+}
+
+/// Writes to `group_id` on the first machine as a commit does, for as long as its store takes more. Returns the bytes.
+fn write_until_full(cluster: &mut Cluster, group_id: GroupId, max_bytes: usize) -> usize {
+    let mut written_bytes = 0;
+    while let Some(mut store) = cluster.get_host(0).get_leader_store(group_id).filter(|store| !store.is_batch_full())
+        && written_bytes < max_bytes
+    {
+        let key = Key::copy_from_slice(&written_bytes.to_be_bytes());
+        store.write(Effect::Put { column: Column(9), key, value: vec![0; 1_000].into() });
+        written_bytes += 1_000;
+    }
+    written_bytes
+}
+
+#[test]
+fn test_unapplied_writes_of_any_kind_stay_within_the_limits_of_the_group_and_of_the_node() {
+    let config = ReplicaConfig { max_batch_bytes: 2_000, max_uncommitted_bytes: 60_000, ..Default::default() };
+    for (max_total_bytes, expected_sizes) in [(usize::MAX, [60_000; 4]), (40_000, [40_000, 10_000, 10_000, 10_000])] {
+        let config = ReplicaConfig { max_total_uncommitted_bytes: max_total_bytes, ..config.clone() };
+        let mut cluster = Cluster::with_group(3, config);
+        let group_ids = [0, 1, 2, 3].map(|index| GroupId(GROUP.0 + index));
+        group_ids[1..].iter().for_each(|&group_id| cluster.create_group(group_id, vec![0, 1, 2]));
+        cluster.wait_for_convergence();
+        for (group_id, expected_bytes) in group_ids.into_iter().zip(expected_sizes) {
+            let written_bytes = write_until_full(&mut cluster, group_id, 1_000_000);
+            assert!(written_bytes.abs_diff(expected_bytes) <= 3_000, "written_bytes={written_bytes}");
+            assert!(cluster.get_host(0).is_backlogged(group_id));
+        }
+        cluster.run_for(Duration::from_secs(1));
+        assert!(write_until_full(&mut cluster, GROUP, 10_000) == 10_000 && !cluster.get_host(0).is_backlogged(GROUP));
+    }
 }
 
 #[test]

@@ -25,6 +25,8 @@ impl World {
         // A seal also logs a deletion and a forwarder for each leaf of its handoff.
         let max_seal_bytes = MAX_CHUNK_GROWTH * partition.chunk_size_bytes + 3 * partition.max_handoff_bytes;
         let max_entry_bytes = replica.max_batch_bytes + max_seal_bytes + MAX_CHANGE_BYTES;
+        // An effect counts more in memory than in its entry.
+        let max_unapplied_bytes = replica.max_uncommitted_bytes + replica.max_batch_bytes + 2 * max_entry_bytes;
         // A small store can end with a sealed record, and its encoding is larger than its keys and values.
         let max_snapshot_bytes = 2 * replica.snapshot_chunk_bytes + max_seal_bytes;
         let max_message_bytes = max_entry_bytes.max(max_snapshot_bytes).max(MAX_REPLY_BYTES);
@@ -34,6 +36,11 @@ impl World {
             let entry_bytes = metrics.replica.largest_entry_bytes;
             let message_bytes = metrics.peers.largest_message_bytes;
             ensure!(entry_bytes <= max_entry_bytes, "entry_bytes={entry_bytes} exceeds {max_entry_bytes}");
+            let unapplied_bytes = metrics.replica.largest_unapplied_bytes;
+            ensure!(
+                unapplied_bytes <= max_unapplied_bytes,
+                "unapplied_bytes={unapplied_bytes} exceeds {max_unapplied_bytes}"
+            );
             ensure!(message_bytes <= max_message_bytes, "message_bytes={message_bytes} exceeds {max_message_bytes}");
             let (inspection_bytes, partition_count) = metrics.peers.largest_inspection;
             ensure!(
