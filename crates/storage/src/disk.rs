@@ -123,7 +123,7 @@ pub struct ScanStep {
 #[derive(Clone, Copy, Debug)]
 pub struct ReadAhead {
     /// About this many stored bytes are read, overwritten and deleted values included. Without `may_pause`, it can be up
-    /// to twice as many.
+    /// to twice as many. With it, the read also pauses once its decompressed values exceed this size.
     pub max_bytes: usize,
     /// Whether the first part of a larger range is read. Otherwise none of it is.
     pub may_pause: bool,

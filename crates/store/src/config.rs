@@ -15,7 +15,7 @@ pub enum Compression {
 /// The settings of one shard's stores.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
-    /// A data block ends with the entry that reaches this size.
+    /// A data block ends with the entry that reaches this size, or later within a long key.
     pub block_bytes: usize,
     /// The largest base table, on a volume of at least 64 times this size.
     pub max_base_bytes: u64,

@@ -85,13 +85,21 @@ pub fn read_range(
     let mut last_key = Vec::new();
     let mut has_visited = false;
     let mut should_continue = true;
+    // The stored size of compressed blocks does not bound their values.
+    let max_value_bytes = if size.may_pause { size.max_bytes } else { usize::MAX };
+    let mut value_bytes = 0;
     let result = scan_slices(&options, layout, (&part, Direction::Forward), None, usize::MAX, &mut |key, value| {
         key.clone_into(&mut last_key);
         has_visited = true;
+        value_bytes += value.len();
         should_continue = visit(key, value);
-        should_continue
+        should_continue && value_bytes <= max_value_bytes
     });
     match result {
+        Ok(step) if should_continue && value_bytes > max_value_bytes => {
+            let pause_key = Some(get_next_key(&last_key)).filter(|key| *key < strip_column(&range.end));
+            Some(ScanStep { pause_key, ..step })
+        }
         Ok(step) => {
             Some(ScanStep { pause_key: (should_continue && part != range).then(|| strip_column(&part.end)), ..step })
         }

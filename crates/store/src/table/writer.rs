@@ -7,14 +7,18 @@ use coppicedb_model::{Key, KeyRange, get_next_key};
 use super::block::append_entry;
 use super::filter::{Filter, KeyHash};
 use super::frame::{FrameCompressor, FramePosition, seal_frame};
-use super::index::IndexBuilder;
-use super::key::{find_separator, get_column_range, get_prefix};
+use super::index::{GROUP_BLOCK_COUNT, IndexBuilder};
+use super::key::{count_shared_bytes, find_separator, get_column_range, get_prefix};
 use super::key_file::KeyListBuilder;
 use super::ranges::RangeSet;
 use super::tail::{ColumnSummary, ShrinkageSample, Tail};
 use super::{Table, TableRecord};
 use crate::directory::{File, FileName, TableOutput};
 use crate::{StoreConfig, StoreError};
+
+/// A block of the usual size may add this many bytes to the index, which stays in memory. One that adds more is longer
+/// in proportion.
+const MAX_INDEX_ENTRY_BYTES: usize = 64;
 
 /// Builds one table from entries in ascending order. After an error it can only be dropped.
 pub struct TableWriter {
@@ -71,7 +75,7 @@ impl TableWriter {
         assert!(*self.last_key < *table_key, "table_key={table_key:?} follows last_key={:?}", self.last_key);
         let value_bytes = value.map_or(0, <[u8]>::len);
         // A large value has a block of its own, so that a read of its neighbors stays small.
-        if value_bytes > self.block_bytes {
+        if (value_bytes > self.block_bytes || self.block.len() >= self.block_bytes) && self.can_start_block(table_key) {
             self.finish_block()?;
         }
         let previous_key = if self.block.is_empty() {
@@ -96,7 +100,19 @@ impl TableWriter {
         summary.tombstone_count += u64::from(value.is_none());
         summary.entry_bytes += (table_key.len() + value_bytes) as u64;
         table_key.clone_into(&mut self.last_key);
-        if self.block.len() >= self.block_bytes { self.finish_block() } else { Ok(()) }
+        // After a short key, the next block has a short start whatever its first key is.
+        let is_complete = self.block.len() >= self.block_bytes && table_key.len() < MAX_INDEX_ENTRY_BYTES / 2;
+        if is_complete { self.finish_block() } else { Ok(()) }
+    }
+
+    /// Returns whether the unfinished block is long enough for the index entry of a block that starts with `table_key`.
+    /// Within a long hash key, that entry would otherwise take a quarter as much memory as the block takes space.
+    fn can_start_block(&self, table_key: &[u8]) -> bool {
+        let start = find_separator(&self.last_key, table_key);
+        let suffix_bytes = start.len() - count_shared_bytes(&self.block_start, start);
+        let entry_bytes = suffix_bytes + start.len() / GROUP_BLOCK_COUNT as usize;
+        entry_bytes <= MAX_INDEX_ENTRY_BYTES
+            || self.block.len() * MAX_INDEX_ENTRY_BYTES >= entry_bytes * self.block_bytes
     }
 
     /// Hides the table keys of `range`, which are in one column, in older tables. Ranges can be added in any order.

@@ -309,7 +309,6 @@ fn test_overwritten_values_are_merged_before_they_take_the_disk_reserve() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 664")]
 fn test_tails_of_a_table_with_long_hash_keys_take_under_a_fiftieth_of_its_size() {
     let mut store = TestStore::new(0, StoreConfig::default());
     let mut buffer = WriteBuffer::default();
@@ -320,5 +319,69 @@ fn test_tails_of_a_table_with_long_hash_keys_take_under_a_fiftieth_of_its_size()
     }
     store.write_checkpoint(&buffer);
     let tail_bytes: u64 = store.layout.iterate_tables().map(|table| table.get_record().tail_bytes).sum();
-    assert!(tail_bytes < 1_200 * 4_240 / 50, "known issue 664: tail_bytes={tail_bytes}");
+    assert!(tail_bytes < 1_200 * 4_240 / 50, "tail_bytes={tail_bytes}");
+}
+
+#[test]
+fn test_index_takes_under_a_hundredth_of_a_table_whatever_its_keys_and_values_are() {
+    for (hash_key_bytes, sort_key_count, value_bytes) in [
+        (2_040, 1, 2_200),
+        (2_040, 3, 9_000),
+        (2_040, 1_000, 2_200),
+        (2_040, 100, 2_200),
+        (300, 50, 400),
+        (300, 7, 9_000),
+    ] {
+        let mut store = TestStore::new(0, StoreConfig::default());
+        let (mut buffer, mut rng, mut keys) = (WriteBuffer::default(), Rng::with_seed(0), Vec::new());
+        while keys.len() * value_bytes < 8 << 20 {
+            let hash_key = Vec::from_iter((0..hash_key_bytes).map(|_| rng.u8(1..)));
+            keys.extend(
+                (0..sort_key_count).map(|sort_key: u32| build_key(TableId(1), &hash_key, &sort_key.to_be_bytes())),
+            );
+        }
+        keys.iter().for_each(|key| buffer.put(SPACE, key, &vec![1; value_bytes]));
+        store.write_checkpoint(&buffer);
+        let table = store.layout.iterate_tables().next().unwrap();
+        let index_bytes = table.get_memory_bytes() - table.get_filter_bytes();
+        let case = (hash_key_bytes, sort_key_count, value_bytes);
+        assert!(index_bytes < table.get_record().data_bytes / 100, "index_bytes={index_bytes}, case={case:?}");
+
+        let mut scanned_keys = Vec::new();
+        let size = ReadAhead { max_bytes: usize::MAX, may_pause: false };
+        read_range(&store.directory, &store.layout, (1, &KeyRange::ALL), size, &mut |key, _| {
+            scanned_keys.push(Key::copy_from_slice(key));
+            true
+        });
+        keys.sort();
+        assert!(scanned_keys == keys, "case={case:?}");
+    }
+}
+
+#[test]
+fn test_read_ahead_of_a_compressed_table_is_limited_by_its_decompressed_values() {
+    const LARGE_VALUE_BYTES: usize = 100_000;
+    let mut store = TestStore::new(0, StoreConfig { compression: Compression::Always, ..StoreConfig::default() });
+    for table_index in 0..12 {
+        write_items(&mut store, table_index * 20..(table_index + 1) * 20, Some(&[1; LARGE_VALUE_BYTES]));
+    }
+    let size = ReadAhead { max_bytes: 1 << 20, may_pause: true };
+    assert!(store.sum_table_bytes() < 120 * LARGE_VALUE_BYTES as u64, "size_bytes={}", store.sum_table_bytes());
+    let (mut next_key, mut value_counts) = (Some(Key::EMPTY), Vec::new());
+    while let Some(start) = next_key {
+        let mut value_count = 0;
+        let step = read_range(
+            &store.directory,
+            &store.layout,
+            (1, &KeyRange { start, ..KeyRange::ALL }),
+            size,
+            &mut |_, _| {
+                value_count += 1;
+                true
+            },
+        );
+        value_counts.push(value_count);
+        next_key = step.unwrap().pause_key;
+    }
+    assert_eq!((value_counts.iter().sum::<usize>(), value_counts.iter().max()), (240, Some(&11)));
 }
