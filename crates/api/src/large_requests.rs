@@ -32,6 +32,8 @@ const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// The reservations of reads share this fraction of [`crate::ServerConfig::max_buffered_bytes`]. A result exists in
 /// several copies on its way from the leader.
 const CAPACITY_DIVISOR: usize = 4;
+/// Likewise for the samples of pages, most of which are far below their limit.
+const SAMPLE_CAPACITY_DIVISOR: usize = 2;
 
 impl<B: Backend> Server<B> {
     /// Waits before work on `size_bytes`, if that is large, until the thread has served its other connections. Large
@@ -157,6 +159,26 @@ impl<B: Backend> Server<B> {
             }
         }
         run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read()).await
+    }
+
+    /// Runs `read_sample`, which reads about as many bytes as its argument, within the capacity for samples. If that is
+    /// exhausted, it first reads a sample that needs no reservation, so that a small result never waits.
+    pub(crate) async fn read_page_sample<T>(
+        &self,
+        read_sample: impl AsyncFn(usize) -> ApiResult<ReadSample<T>>,
+    ) -> ApiResult<ReadSample<T>> {
+        let sample_count = (self.config.max_buffered_bytes / SAMPLE_CAPACITY_DIVISOR / LARGE_STEP_BYTES).max(1);
+        let semaphore = self.config.sample_capacity.get_or_init(|| Semaphore::new(sample_count));
+        let mut reservation = semaphore.try_acquire().ok();
+        if reservation.is_none() {
+            if let sample @ ReadSample::Complete(_) = read_sample(UNCOUNTED_BUFFER_BYTES).await? {
+                return Ok(sample);
+            }
+            let permit = timeout(WAIT_TIMEOUT, semaphore.acquire()).await.ok().and_then(Result::ok);
+            reservation = Some(permit.ok_or_else(|| create_read_refusal(sample_count * LARGE_STEP_BYTES))?);
+            self.check_buffered_bytes(1)?;
+        }
+        run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read_sample(LARGE_STEP_BYTES)).await
     }
 
     /// Counts an item of `size_bytes` while the rest of its batch is read, unless that exceeds the memory limit.

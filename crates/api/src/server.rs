@@ -39,6 +39,7 @@ pub struct ServerConfig {
     pub(crate) audit_log: Arc<AuditLog>,
     pub(crate) buffered_bytes: Arc<AtomicUsize>,
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
+    pub(crate) sample_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) write_capacity: Arc<Semaphore>,
 }
 
@@ -54,6 +55,7 @@ impl ServerConfig {
             audit_log: Arc::default(),
             buffered_bytes: Arc::default(),
             read_capacity: Arc::default(),
+            sample_capacity: Arc::default(),
             write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
         }
     }

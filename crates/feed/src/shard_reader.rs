@@ -4,7 +4,7 @@
 //! stops at a `delivered` from before the scan, and is checked against the shard's header after the scan. An empty
 //! page means that nothing is new under recent watermarks.
 
-use crate::archive::objects::decode_block;
+use crate::archive::objects::{decode_block, get_decompressed_bytes};
 use crate::stream_table::{StreamError, StreamResult, StreamTable, decode_records};
 use crate::{FeedClient, IndexAddress, fetch_watermarks};
 use bytes::Bytes;
@@ -68,6 +68,11 @@ pub trait PageSource {
 
     /// Returns `range` of an object of the stream archive, or a message.
     fn read_object(&self, name: &str, range: Range<u64>) -> impl Future<Output = Result<Bytes, String>>;
+
+    /// Succeeds if the page may take `_size_bytes` more memory, for the decompression of a block. Otherwise returns a message.
+    fn admit_block(&self, _size_bytes: usize) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 /// One shard of a generation whose start has its sequence. `feed` can be outdated.
@@ -100,7 +105,11 @@ impl<C: FeedClient> ShardReader<'_, C> {
     async fn read_block(&self, block: &StreamBlock, source: &impl PageSource) -> StreamResult<Vec<StreamRecord>> {
         let frame = source.read_object(&block.object_name, block.offset..block.offset + block.size_bytes).await;
         let create_error = || format!("the object {} is damaged at offset={}", block.object_name, block.offset);
-        match frame.and_then(|frame| decode_block(block, &frame).ok_or_else(create_error)) {
+        let decode_frame = |frame: Bytes| {
+            source.admit_block(get_decompressed_bytes(block, &frame).ok_or_else(create_error)?)?;
+            decode_block(block, &frame).ok_or_else(create_error)
+        };
+        match frame.and_then(decode_frame) {
             Ok(records) => Ok(records),
             Err(_) if block.last.get_sequence() <= self.get_table().read_horizon().await? => Err(StreamError::Trimmed),
             Err(message) => Err(StreamError::Archive(message)),
@@ -312,6 +321,7 @@ mod tests {
     struct ArchivedShard {
         items: BTreeMap<Key, Item>,
         objects: BTreeMap<String, Bytes>,
+        max_block_bytes: Option<usize>,
     }
 
     fn create_record(sequence: u64) -> StreamRecord {
@@ -389,6 +399,25 @@ mod tests {
         async fn read_object(&self, name: &str, _: Range<u64>) -> Result<Bytes, String> {
             self.objects.get(name).cloned().ok_or_else(|| "missing".into())
         }
+
+        fn admit_block(&self, size_bytes: usize) -> Result<(), String> {
+            if self.max_block_bytes.is_some_and(|max_bytes| size_bytes > max_bytes) {
+                Err("full".into())
+            } else {
+                Ok(())
+            }
+        }
+    }
+
+    #[test]
+    fn test_block_is_admitted_by_its_decompressed_size() {
+        let mut shard = ArchivedShard::default();
+        shard.add_block(1..=1_000);
+        let size_bytes = encode(&Vec::from_iter((1..=1_000).map(create_record))).len();
+        shard.max_block_bytes = Some(size_bytes);
+        assert_eq!(shard.read_sequences(0, 1), Ok(vec![1]));
+        shard.max_block_bytes = Some(size_bytes - 1);
+        assert_eq!(shard.read_sequences(0, 1), Err(StreamError::Archive("full".into())));
     }
 
     #[test]

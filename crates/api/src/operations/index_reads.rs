@@ -189,6 +189,7 @@ impl<B: Backend> Call<'_, B> {
         while Instant::now() + SNAPSHOT_MARGIN < self.get_read_deadline() {
             let watermarks = address.wait_for_writes(self).await.map_err(|error| read.convert_wait_error(error))?;
             let result = self.read_entries(&bounds).await?;
+            let _reservation = self.server.reserve_item(result.entry_bytes)?;
             let last_entry = result.last_entry.as_ref().filter(|_| result.page.is_limit_reached);
             let range = match (last_entry.and_then(|entry| read.build_entry_key(entry)), bounds.direction) {
                 (Some(key), Direction::Forward) => KeyRange { end: get_next_key(&key), ..bounds.range.clone() },
@@ -219,6 +220,7 @@ impl<B: Backend> Call<'_, B> {
         let mut page = Page { items: Vec::new(), is_limit_reached: entries.page.is_limit_reached };
         let mut size_bytes = 0;
         for chunk in entries.page.items.chunks(FETCH_CONCURRENCY) {
+            let _reservation = self.server.reserve_item(entries.entry_bytes + size_bytes)?;
             for item in try_join_all(chunk.iter().map(fetch_item)).await?.into_iter().filter_map(|(item, _)| item) {
                 size_bytes += item.get_size_bytes();
                 page.items.push(item);

@@ -28,7 +28,6 @@ pub(super) const MAX_PAGE_BYTES: u32 = 1 << 20;
 const ITEM_OVERHEAD_BYTES: usize = 64;
 /// Hardly a smaller size allows enough distinct keys to fill a page.
 const MIN_ITEM_BYTES: usize = 4;
-const MAX_SAMPLE_ITEM_COUNT: usize = LARGE_STEP_BYTES / ITEM_OVERHEAD_BYTES;
 const MAX_LIMIT: i64 = i32::MAX as i64;
 const MAX_SEGMENT_COUNT: i64 = 1_000_000;
 
@@ -187,7 +186,7 @@ async fn read_page(
     }
 }
 
-fn measure_page(page: &Page) -> usize {
+pub(super) fn measure_page(page: &Page) -> usize {
     page.items.iter().map(Item::get_size_bytes).sum()
 }
 
@@ -302,10 +301,11 @@ impl<B: Backend> Call<'_, B> {
             read_page(&self.server.backend, create_request, request, try_number, self.get_read_deadline())
         };
         let max_item_count = Cell::new(limit);
-        let read_sample = async || {
-            let page = read_up_to(limit.min(MAX_SAMPLE_ITEM_COUNT), LARGE_STEP_BYTES as u32).await?;
+        let read_sample = async |sample_bytes: usize| {
+            let sample_item_count = sample_bytes / ITEM_OVERHEAD_BYTES;
+            let page = read_up_to(limit.min(sample_item_count), sample_bytes as u32).await?;
             let (item_count, size_bytes) = (page.items.len(), measure_page(&page));
-            if item_count >= limit || (size_bytes < LARGE_STEP_BYTES && item_count < MAX_SAMPLE_ITEM_COUNT) {
+            if item_count >= limit || (size_bytes < sample_bytes && item_count < sample_item_count) {
                 return Ok(ReadSample::Complete(page));
             }
             let mean_item_bytes = (size_bytes / item_count).max(1);
@@ -316,7 +316,7 @@ impl<B: Backend> Call<'_, B> {
         };
         let read = || read_up_to(max_item_count.get(), MAX_PAGE_BYTES);
         let max_memory_bytes = estimate_page_memory(limit, MIN_ITEM_BYTES);
-        self.server.run_multi_item_read(max_memory_bytes, read_sample, read).await
+        self.server.run_multi_item_read(max_memory_bytes, || self.server.read_page_sample(read_sample), read).await
     }
 
     async fn write_page(

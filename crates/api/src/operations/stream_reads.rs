@@ -3,13 +3,14 @@
 use super::call::Call;
 use super::decoding::{decode_input, require_parameter, require_range};
 use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_member};
-use super::page::PageBounds;
+use super::page::{PageBounds, measure_page};
 use super::stream_catalog::Generation;
 use super::stream_names::{
     IteratorHistory, ShardId, ShardIterator, StreamName, format_sequence_number, get_latest_epoch,
     parse_sequence_number,
 };
 use crate::Backend;
+use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use bytes::Bytes;
 use coppicedb_feed::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
@@ -20,6 +21,7 @@ use coppicedb_protocol::{
 use futures_util::future::{Either, select};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::cell::{Cell, RefCell};
 use std::time::{Duration, SystemTime};
 use std::{ops::Range, pin::pin};
 
@@ -207,6 +209,54 @@ impl<B: Backend> PageSource for Call<'_, B> {
     }
 }
 
+/// Counts the records that one GetRecords has read, while it waits for its further reads.
+struct ChargedSource<'a, 'b, B> {
+    call: &'a Call<'b, B>,
+    reservation: RefCell<Reservation<'a>>,
+    size_bytes: Cell<usize>,
+}
+
+impl<'a, 'b, B: Backend> ChargedSource<'a, 'b, B> {
+    fn new(call: &'a Call<'b, B>) -> Self {
+        Self {
+            call,
+            reservation: RefCell::new(Reservation::new(&call.server.config.buffered_bytes)),
+            size_bytes: Cell::new(0),
+        }
+    }
+
+    /// The limit is that of responses, so a page that was admitted is rarely read in vain.
+    fn add_bytes(&self, size_bytes: usize) -> ApiResult {
+        self.size_bytes.update(|total_bytes| total_bytes + size_bytes);
+        if size_bytes > UNCOUNTED_BUFFER_BYTES {
+            self.call.server.check_buffered_bytes(2)?;
+        }
+        self.reservation.borrow_mut().grow_to(self.size_bytes.get(), usize::MAX);
+        Ok(())
+    }
+}
+
+impl<B: Backend> PageSource for ChargedSource<'_, '_, B> {
+    type Error = ApiError;
+
+    async fn query_range(&self, range: KeyRange, limit: usize) -> ApiResult<Page> {
+        let page = self.call.query_range(range, limit).await?;
+        self.add_bytes(measure_page(&page)).map(|()| page)
+    }
+
+    fn has_archive(&self) -> bool {
+        self.call.has_archive()
+    }
+
+    async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
+        self.call.read_object(name, range).await
+    }
+
+    fn admit_block(&self, size_bytes: usize) -> Result<(), String> {
+        self.add_bytes(size_bytes).map_err(|error| error.message)
+    }
+}
+
 impl<B: Backend> Call<'_, B> {
     fn format_iterator(&self, mut iterator: ShardIterator) -> String {
         if !self.server.backend.is_format_version_active(ITERATOR_HISTORY_FORMAT_VERSION) {
@@ -320,7 +370,8 @@ impl<B: Backend> Call<'_, B> {
         }
         let generation = self.find_generation(&iterator.stream, iterator.shard_id).await?;
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index };
-        let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, limit, self).await?;
+        let source = ChargedSource::new(self);
+        let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, limit, &source).await?;
         // Every rollback starts an epoch. The map can still descend from the iterator's, such as after snapshots of running
         // nodes, or can have forgotten it.
         if history.epoch != get_latest_epoch(&map) {
@@ -336,6 +387,7 @@ impl<B: Backend> Call<'_, B> {
                 history.epoch = get_latest_epoch(&map);
             }
         }
+        drop(source);
         self.server
             .admit_response(records.iter().map(|record| measure_record(record) + RECORD_OVERHEAD_BYTES).sum())
             .await?;

@@ -167,6 +167,43 @@ fn test_simultaneous_pages_of_tiny_items_are_admitted_by_their_item_count() {
 }
 
 #[test]
+fn test_simultaneous_samples_of_pages_are_limited_and_delay_no_small_page() {
+    const LIMIT_BYTES: usize = 16 << 20;
+    const SCAN_COUNT: usize = 300;
+    const LATENCY: Duration = Duration::from_millis(10);
+    run_test(async {
+        let fixture = start_with_limit(LIMIT_BYTES).await;
+        for sort_key in 0..600 {
+            fixture.put_item(build_key("a", sort_key), json!({ "text": { "S": "x".repeat(2_000) } })).await;
+        }
+        fixture.latency.set(LATENCY);
+        let sizes_by_time = Rc::new(RefCell::new(BTreeMap::<Instant, usize>::new()));
+        let sizes = sizes_by_time.clone();
+        fixture.interceptor.replace(Some(Box::new(move |backend, request| {
+            if let ClientRequest::Scan(request, _) = request {
+                let size_bytes: usize =
+                    backend.scan_range(request.clone()).items.iter().map(|item| item.get_size_bytes()).sum();
+                *sizes.borrow_mut().entry(Instant::now()).or_default() += size_bytes;
+            }
+            None
+        })));
+        let scans = join_all((0..SCAN_COUNT).map(|_| fixture.call_table("Scan", json!({ "Select": "COUNT" }))));
+        let read_small_page = async {
+            tokio::time::sleep(3 * LATENCY / 2).await;
+            let started_at = Instant::now();
+            assert_eq!(fixture.call_table("Scan", json!({ "Limit": 5 })).await.body["Count"], 5);
+            started_at.elapsed()
+        };
+        let (responses, small_page_duration) = tokio::join!(scans, read_small_page);
+        assert!(responses.iter().all(|response| response.body["Count"].as_u64() > Some(500)));
+        assert!(small_page_duration < 2 * LATENCY, "small_page_duration={small_page_duration:?}");
+        // Each connection can have 16 KB and one item beyond the limit.
+        let max_bytes = sizes_by_time.take().into_values().max().unwrap();
+        assert!(max_bytes < LIMIT_BYTES + SCAN_COUNT * 19_000, "max_bytes={max_bytes}");
+    });
+}
+
+#[test]
 fn test_large_uploads_finish_although_many_more_keep_starting() {
     const BODY_BYTES: usize = 1_000_000;
     const STEP_BYTES: usize = 10_000;

@@ -59,6 +59,12 @@ pub(crate) fn parse_last_position(name: &str) -> Option<StreamPosition> {
     u128::from_str_radix(position, 16).ok().map(StreamPosition)
 }
 
+/// Returns the size of the encoded records of `block` if `frame` is its intact content.
+pub(crate) fn get_decompressed_bytes(block: &StreamBlock, frame: &[u8]) -> Option<usize> {
+    let size_bytes = (xxh3_64(frame) == block.checksum).then(|| zstd::zstd_safe::get_frame_content_size(frame))?;
+    Some(size_bytes.ok()?.unwrap_or(block.size_bytes) as usize)
+}
+
 /// Returns the records of `block` if `frame` is its intact content.
 pub(crate) fn decode_block(block: &StreamBlock, frame: &[u8]) -> Option<Vec<StreamRecord>> {
     let content = (xxh3_64(frame) == block.checksum).then(|| zstd::decode_all(frame).ok()).flatten()?;
