@@ -52,6 +52,8 @@ pub struct PartitionConfig {
     pub traffic_window: Duration,
     /// How long leaves must stay cold before they merge.
     pub merge_delay: Duration,
+    /// A group with this many leaves splits none at a limit below the default one.
+    pub max_leaf_count: usize,
     /// The most requests that wait for one item.
     pub max_queue_length: usize,
     /// A prepare asks for the delegation of its commit only behind this many requests for one item. The other items of a
@@ -86,6 +88,7 @@ impl Default for PartitionConfig {
             read_lock_timeout: Duration::from_millis(250),
             traffic_window: Duration::from_millis(500),
             merge_delay: Duration::from_secs(60),
+            max_leaf_count: 16_384,
             max_queue_length: 4_096,
             min_delegation_queue_length: 4,
             chunk_size_bytes: 256 << 10,

@@ -20,6 +20,10 @@ use coppicedb_protocol::{
 use std::time::Duration;
 
 /// The period of recovery checks, expiry and other maintenance.
+/// About the memory of a leaf without traffic.
+const LEAF_MEMORY_BYTES: usize = 1 << 10;
+/// The fixed part of a node's memory covers this many leaves of each group.
+const UNCOUNTED_LEAF_COUNT: usize = 64;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The intent clock is logged while an intent is older than this. A ledger intent reaches two cleanup delays by design.
 const CLOCK_SAVE_AGE: Duration = MAX_CLEANUP_DELAY.saturating_mul(3);
@@ -109,6 +113,11 @@ impl PartitionLeader {
     /// Drops the outcome markers of an attempt whose ledger key is committed.
     pub fn release_markers(&mut self, attempt: AttemptId) {
         self.group.intents.release_markers(attempt);
+    }
+
+    /// Estimates the memory of the group's leaves, beyond that which every leader has.
+    pub fn estimate_tree_bytes(&self) -> usize {
+        self.group.tree.leaves.len().saturating_sub(UNCOUNTED_LEAF_COUNT) * LEAF_MEMORY_BYTES
     }
 
     /// Returns the sizes of the indexes of retry records and of tokens.

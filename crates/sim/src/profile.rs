@@ -199,6 +199,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         read_lock_timeout: choose_duration(rng, 5.0..100.0),
         traffic_window: choose_duration(rng, 100.0..600.0),
         merge_delay: choose_duration(rng, 200.0..4e3),
+        max_leaf_count: PartitionConfig::default().max_leaf_count,
         max_queue_length: if has_small_queues && rng.bool() { 4 } else { defaults.max_queue_length },
         min_delegation_queue_length: usize::from(rng.clone().u8(..4) == 0),
         chunk_size_bytes: choose_magnitude(rng, 200.0..30e3) as usize,

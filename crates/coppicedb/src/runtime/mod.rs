@@ -310,6 +310,8 @@ async fn serve_until_signal(
 
 /// A logged item is in memory several times: in its entry, the write buffer and the queues to both followers.
 const PENDING_UPDATE_MEMORY_DIVISOR: u64 = 32;
+/// A shard leads several groups, whose leaves may take about a tenth of its memory.
+const MEMORY_BYTES_PER_LEAF: u64 = 64 << 10;
 
 fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_bytes: u64) -> NodeConfig {
     let mut config = NodeConfig::new(addresses.advertise.clone());
@@ -331,6 +333,8 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
+    config.partition.max_leaf_count =
+        config.partition.max_leaf_count.min((memory_bytes / MEMORY_BYTES_PER_LEAF) as usize);
     config.settings = options.shared.build_cluster_settings();
     config.router.is_gossip_frozen = options.shared.freeze_routes;
     if options.shared.fail_fast_conflicts {

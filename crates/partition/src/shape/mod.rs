@@ -17,14 +17,36 @@ mod warm_tables;
 pub(crate) use size::SizeSplitter;
 pub(crate) use traffic::{Access, Traffic, find_hot_keys};
 
+use crate::config::PartitionConfig;
 use crate::group::Group;
 use crate::timer::PeriodicTimer;
-use coppicedb_protocol::{LeaderContext, MonotonicTime};
+use coppicedb_model::TableId;
+use coppicedb_protocol::{ClusterMap, ClusterSettings, LeaderContext, MonotonicTime, SplitLimits};
 use std::time::Duration;
 use warm_tables::WarmTableSpreader;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Returns the limits at which a leaf of `table_id` splits in a group of `leaf_count` leaves. Each leaf takes memory, so
+/// lower limits than the defaults apply only while the group has room.
+fn select_split_limits(
+    map: &ClusterMap,
+    table_id: TableId,
+    leaf_count: usize,
+    config: &PartitionConfig,
+) -> SplitLimits {
+    let limits = map.get_split_limits(table_id);
+    if leaf_count < config.max_leaf_count {
+        return limits;
+    }
+    let default_limits = ClusterSettings::default().split_limits;
+    SplitLimits {
+        size_bytes: limits.size_bytes.max(default_limits.size_bytes),
+        write_rate: limits.write_rate.max(default_limits.write_rate),
+        read_rate: limits.read_rate.max(default_limits.read_rate),
+    }
+}
 
 /// Decides when a group's leaves are checked for splits and merges.
 #[derive(Default)]
@@ -47,7 +69,7 @@ impl Reshaper {
     pub(crate) fn reshape_tree(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
         if self.heat_timer.restart_if_due(context.now, group.config.traffic_window) {
             group.size_splitter.schedule_step(context.now);
-            group.tree.split_hot_leaves(context, group.config.traffic_window);
+            group.tree.split_hot_leaves(context, &group.config);
             ledger::spread_ledger(context, group);
             self.spreader.spread_tables(context, group);
         }
@@ -56,6 +78,6 @@ impl Reshaper {
             merge::merge_cold_leaves(context, group);
             merge::merge_departures(context, group);
         }
-        group.size_splitter.run_due_step(context, &mut group.tree, group.config.chunk_size_bytes);
+        group.size_splitter.run_due_step(context, &mut group.tree, &group.config);
     }
 }

@@ -1,9 +1,17 @@
 //! Chooses the next leaf to scan, and splits it if it exceeds the size limit or an operator has requested that.
 
+use super::select_split_limits;
 use super::split_key_scan::SplitKeyScan;
+use crate::config::PartitionConfig;
 use crate::timer::BACKGROUND_STEP_INTERVAL;
 use crate::tree::{Leaf, Tree, Usage};
+use coppicedb_model::Key;
 use coppicedb_protocol::{LeaderContext, MonotonicTime, PartitionId};
+use std::collections::BTreeSet;
+
+/// One search of all leaves schedules the largest of its candidates, and this fraction of the others. The time for a group
+/// whose leaves all need a scan therefore grows with their number, and not with its square.
+const SCHEDULED_CANDIDATE_DIVISOR: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct SizeSplitter {
@@ -13,13 +21,14 @@ pub(crate) struct SizeSplitter {
     next_step_at: Option<MonotonicTime>,
     requested_splits: Vec<PartitionId>,
     /// The oversized leaves in which a scan found no cut. They are scanned again only after all other candidates.
-    uncut_leaf_ids: Vec<PartitionId>,
+    uncut_leaf_ids: BTreeSet<PartitionId>,
+    /// The starts of the leaves that are scanned before the next search, the largest last.
+    scheduled_starts: Vec<Key>,
 }
 
-/// Returns whether the leaf is over its size limit and has more than one item.
-fn is_oversized(context: &LeaderContext<'_>, leaf: &Leaf) -> bool {
-    leaf.get_size_bytes() > context.map.get_split_limits(leaf.get_table_id()).size_bytes
-        && leaf.record.shape.usage.item_count > 1
+/// Returns whether the leaf is over `limit_bytes` and has more than one item.
+fn is_oversized(leaf: &Leaf, limit_bytes: u64) -> bool {
+    leaf.get_size_bytes() > limit_bytes && leaf.record.shape.usage.item_count > 1
 }
 
 impl SizeSplitter {
@@ -43,28 +52,45 @@ impl SizeSplitter {
         }
     }
 
-    pub(super) fn run_due_step(&mut self, context: &mut LeaderContext<'_>, tree: &mut Tree, step_bytes: usize) {
+    pub(super) fn run_due_step(&mut self, context: &mut LeaderContext<'_>, tree: &mut Tree, config: &PartitionConfig) {
         if self.next_step_at.is_some_and(|time| context.now >= time) {
-            let has_work = self.advance_scan(context, tree, step_bytes);
+            let has_work = self.advance_scan(context, tree, config);
             self.next_step_at = has_work.then(|| context.now + BACKGROUND_STEP_INTERVAL);
         }
     }
 
-    fn start_scan(&mut self, context: &LeaderContext<'_>, tree: &Tree) -> Option<SplitKeyScan> {
+    fn start_scan(
+        &mut self,
+        context: &LeaderContext<'_>,
+        tree: &Tree,
+        config: &PartitionConfig,
+    ) -> Option<SplitKeyScan> {
         let requested = std::iter::from_fn(|| self.requested_splits.pop()).find_map(|id| tree.find_leaf(id));
+        let select_limit =
+            |leaf: &Leaf| select_split_limits(context.map, leaf.get_table_id(), tree.leaves.len(), config).size_bytes;
         let leaf = requested.or_else(|| {
-            let leaves = tree.leaves.iter().map(|entry| entry.1);
-            let candidates = leaves.filter(|leaf| leaf.record.shape.is_usage_estimated || is_oversized(context, leaf));
-            candidates
-                .filter(|leaf| !self.uncut_leaf_ids.contains(&leaf.record.id))
-                .max_by_key(|leaf| leaf.get_size_bytes())
+            let is_candidate = |leaf: &&Leaf| {
+                (leaf.record.shape.is_usage_estimated || is_oversized(leaf, select_limit(leaf)))
+                    && !self.uncut_leaf_ids.contains(&leaf.record.id)
+            };
+            let scheduled_starts = std::iter::from_fn(|| self.scheduled_starts.pop());
+            let scheduled = scheduled_starts.filter_map(|start| Some(tree.leaves.get(&start)?.1)).find(is_candidate);
+            scheduled.or_else(|| {
+                let mut candidates: Vec<_> = tree.leaves.iter().map(|entry| entry.1).filter(is_candidate).collect();
+                candidates.sort_by_key(|leaf| leaf.get_size_bytes());
+                let largest = candidates.pop();
+                let scheduled = &candidates[candidates.len() - candidates.len() / SCHEDULED_CANDIDATE_DIVISOR..];
+                self.scheduled_starts = scheduled.iter().map(|leaf| leaf.record.shape.range.start.clone()).collect();
+                largest
+            })
         })?;
-        Some(SplitKeyScan::new(leaf, context.map.get_split_limits(leaf.get_table_id()).size_bytes, requested.is_some()))
+        Some(SplitKeyScan::new(leaf, select_limit(leaf), requested.is_some()))
     }
 
-    /// Scans about `step_bytes`, and returns whether more work may follow.
-    fn advance_scan(&mut self, context: &mut LeaderContext<'_>, tree: &mut Tree, step_bytes: usize) -> bool {
-        let Some(mut scan) = self.scan.take().or_else(|| self.start_scan(context, tree)) else {
+    /// Scans one chunk, and returns whether more work may follow.
+    fn advance_scan(&mut self, context: &mut LeaderContext<'_>, tree: &mut Tree, config: &PartitionConfig) -> bool {
+        let leaf_count = tree.leaves.len();
+        let Some(mut scan) = self.scan.take().or_else(|| self.start_scan(context, tree, config)) else {
             // The next search is in the next window, so that an uncut leaf is not scanned without pause.
             self.uncut_leaf_ids.clear();
             return false;
@@ -72,21 +98,22 @@ impl SizeSplitter {
         let leaf = tree.leaves.get_mut(&scan.range.start).map(|entry| entry.1);
         // The leaf may have split by heat, merged or migrated since the last step.
         let Some(leaf) = leaf.filter(|leaf| leaf.record.id == scan.leaf_id) else { return true };
-        if !scan.scan_step(context.store, step_bytes) {
+        if !scan.scan_step(context.store, config.chunk_size_bytes) {
             self.scan = Some(scan);
             return true;
         }
         leaf.record.shape.usage = scan.get_usage();
         leaf.record.shape.is_usage_estimated = false;
         leaf.save(context.store);
-        if !scan.is_forced && !is_oversized(context, leaf) {
+        let limits = select_split_limits(context.map, leaf.get_table_id(), leaf_count, config);
+        if !scan.is_forced && !is_oversized(leaf, limits.size_bytes) {
             return true;
         }
         let children = scan.plan_split(&leaf.record.shape);
         if children.len() > 1 {
             tree.split_leaf(context, &scan.range, children);
         } else {
-            self.uncut_leaf_ids.push(scan.leaf_id);
+            self.uncut_leaf_ids.insert(scan.leaf_id);
         }
         true
     }

@@ -1,7 +1,8 @@
 //! Replaces a leaf with the children that a [`ChildPlan`] describes.
 
-use super::{heat, merge};
-use crate::tree::{LeafShape, Tree, Usage};
+use super::{heat, merge, select_split_limits};
+use crate::config::PartitionConfig;
+use crate::tree::{Leaf, LeafShape, Tree, Usage};
 use coppicedb_model::{Key, KeyPosition, KeyRange, get_next_key};
 use coppicedb_protocol::LeaderContext;
 use std::collections::VecDeque;
@@ -55,8 +56,15 @@ impl ChildPlan {
 }
 
 impl Tree {
-    /// Closes each leaf's traffic window, whose length is `window`, and splits the leaves that exceed a rate limit.
-    pub(super) fn split_hot_leaves(&mut self, context: &mut LeaderContext<'_>, window: Duration) {
+    /// Closes each leaf's traffic window, and splits the leaves that exceed a rate limit.
+    pub(super) fn split_hot_leaves(&mut self, context: &mut LeaderContext<'_>, config: &PartitionConfig) {
+        let (map, window) = (context.map, config.traffic_window);
+        // It includes the children of the planned splits.
+        let mut leaf_count = self.leaves.len();
+        let mut plan_split = |leaf: &Leaf| {
+            let limits = select_split_limits(map, leaf.get_table_id(), leaf_count, config);
+            heat::plan_heat_split(leaf, limits, window).inspect(|children| leaf_count += children.len() - 1)
+        };
         let mut splits = VecDeque::new();
         for (range, leaf) in self.leaves.iter_mut() {
             if !leaf.traffic.close_window(context.now, window) {
@@ -66,7 +74,7 @@ impl Tree {
             if merge::get_rate_share(&leaf.traffic, limits) >= merge::COLD_SHARE {
                 leaf.traffic.warm_at = context.now;
             }
-            let children = heat::plan_heat_split(leaf, limits, window);
+            let children = plan_split(leaf);
             context.counters.read_split_count +=
                 u64::from(children.is_some() && !leaf.traffic.writes.exceeds_limit(limits.write_rate));
             splits.extend(children.map(|children| (range.clone(), children)));
@@ -77,8 +85,7 @@ impl Tree {
             // A promoted hash key has all its load in one leaf, which the same samples can divide.
             let children = self.leaves.iter_overlapping(&range);
             for (range, leaf) in children.filter(|(_, leaf)| is_hash_leaf && leaf.record.shape.is_range_leaf) {
-                let children = heat::plan_heat_split(leaf, context.map.get_split_limits(leaf.get_table_id()), window);
-                splits.extend(children.map(|children| (range.clone(), children)));
+                splits.extend(plan_split(leaf).map(|children| (range.clone(), children)));
             }
         }
     }

@@ -12,6 +12,8 @@ use coppicedb_protocol::{GroupStore, PartitionId};
 
 /// The number of segments in a child of the target size.
 const SEGMENT_COUNT: u64 = 16;
+/// The target size doubles after each this many segments, so that a leaf far above its limit has few children.
+const DOUBLING_SEGMENT_COUNT: usize = 512;
 
 struct Segment {
     start: Key,
@@ -70,6 +72,9 @@ impl SplitKeyScan {
     fn start_segment(&mut self, start: Key) {
         if start > self.get_last_segment().start {
             self.segments.push(Segment { start, usage: Usage::default(), is_dominant: false });
+            if self.segments.len().is_multiple_of(DOUBLING_SEGMENT_COUNT) {
+                self.target_bytes *= 2;
+            }
         }
     }
 

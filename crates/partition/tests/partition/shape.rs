@@ -273,3 +273,46 @@ fn test_table_that_is_already_spread_does_not_move_for_its_warm_throughput() {
     assert_eq!(cluster.counters.migration_count, 1);
     assert_eq!([ROOT, OTHER].map(|group_id| get_spread_version(&mut cluster, group_id)), [cluster.map.version; 2]);
 }
+
+/// Returns a cluster whose table has `item_count` items of over 1 KB in one leaf.
+fn create_loaded_cluster(max_leaf_count: usize, item_count: u32) -> Cluster {
+    let mut cluster = Cluster::with_config(PartitionConfig { max_leaf_count, ..Default::default() });
+    cluster.map.settings.split_limits = SplitLimits { size_bytes: 64 << 20, write_rate: u32::MAX, read_rate: u32::MAX };
+    let item = coppicedb_model::Item::from_json(&format!(r#"{{"text":{{"S":"{}"}}}}"#, "x".repeat(1_100))).unwrap();
+    for index in 0..item_count {
+        let mut write = create_put(&create_key(&index.to_string(), 0), 0);
+        write.action.kind = coppicedb_model::WriteKind::Put(item.clone());
+        cluster.write_item(write);
+    }
+    cluster.run_for(Duration::from_secs(1));
+    cluster
+}
+
+#[test]
+fn test_size_limit_below_an_item_gives_a_bounded_number_of_leaves_which_merge_again() {
+    let mut cluster = create_loaded_cluster(2_000, 10_000);
+    cluster.map.settings.split_limits.size_bytes = 1 << 10;
+    cluster.run_for(Duration::from_secs(20));
+    let leaves = list_all_leaves(&mut cluster);
+    assert!((1_900..3_000).contains(&leaves.len()), "leaf_count={}", leaves.len());
+    assert_eq!(leaves.iter().map(|leaf| leaf.item_count).sum::<u64>(), 10_000);
+
+    cluster.map.settings.split_limits.size_bytes = 64 << 20;
+    cluster.run_for(Duration::from_secs(90));
+    assert_eq!(list_all_leaves(&mut cluster).len(), 1);
+}
+
+#[test]
+fn test_group_without_room_for_leaves_splits_by_heat_only_at_the_default_limit() {
+    let mut cluster = create_loaded_cluster(100, 0);
+    cluster.map.settings.split_limits.write_rate = 1;
+    let mut rng = fastrand::Rng::with_seed(1);
+    run_writes(&mut cluster, 2_000, 5, || create_key(&rng.u32(..).to_string(), 0));
+    let leaf_count = list_all_leaves(&mut cluster).len();
+    assert!((90..400).contains(&leaf_count), "leaf_count={leaf_count}");
+
+    run_writes(&mut cluster, 2_000, 3, || create_key("guild", rng.u32(..)));
+    let guild = KeyRange::from_prefix(get_hash_prefix(&create_key("guild", 0)));
+    let guild_leaf_count = list_all_leaves(&mut cluster).iter().filter(|leaf| leaf.range.overlaps(&guild)).count();
+    assert!((4..20).contains(&guild_leaf_count), "guild_leaf_count={guild_leaf_count}");
+}
