@@ -1,6 +1,6 @@
-# Large writes to a table with many indexes exceed the memory
+# Large writes to a table with many indexes exceeded the memory
 
-**Status.** Open. No run lost a write or gave a wrong answer, and every index equaled its table where that was compared.
+**Status.** Fixed with [bug 661](7661-small-transaction-exceeds-the-memory.md), which has the fix and its tests. No run lost a write or gave a wrong answer, and every index equaled its table where that was compared.
 
 ## Symptom
 
@@ -24,4 +24,5 @@ A change and its queue records must be one log entry, and a commit must never be
 
 ## Test
 
-`test_largest_transaction_on_the_most_indexes_stays_within_the_memory` in `tests/clients` is expected to fail. With `--memory 256MB`, one transaction reached 516 to 582 MiB in six runs, and 91 to 102 MiB with `KEYS_ONLY` indexes.
+The first test asserted on resident memory, and was expected to fail: with `--memory 256MB`, one transaction reached 516 to 582 MiB in six runs, and 91 to 102 MiB with `KEYS_ONLY` indexes.
+Resident memory depends on the machine's load, so the tests of bug 661 assert on logged bytes instead. `test_every_index_gets_the_whole_items_of_the_largest_transaction` in `tests/clients` keeps the workload, and compares every index's items.
