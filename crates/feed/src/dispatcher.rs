@@ -1,174 +1,197 @@
 //! Delivers the queues of the groups that this node leads to the owners of the feeds' keys.
 //!
-//! Invariant: a record is acknowledged only after each of its keys has durably got its version or a higher one.
+//! One loop runs the requests of all queues. [`QueueProgress`] decides what each queue reads, sends and acknowledges,
+//! within the [`DeliveryWindows`] that all of them share.
 
 use crate::client::{call_group, call_node};
+use crate::delivery_windows::DeliveryWindows;
 use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL};
+use crate::queue_progress::{Delivery, QueueProgress, QueueRead, SequenceRange, TRACKED_RECORD_BYTES};
 use crate::spread_limiter::SpreadLimiter;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    FeedRequest, FeedResponse, FeedValue, FeedWrites, GroupId, JobRequest, JobResponse, QueueBatch, Timestamp,
+    FeedQueueState, FeedRequest, FeedResponse, FeedValue, GroupError, GroupId, JobRequest, JobResponse, QueueBatch,
+    Timestamp,
 };
-use futures_util::future::{Either, join_all, pending, select};
-use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::pin::pin;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-/// The batches of one queue that are in flight.
-const MAX_BATCH_COUNT: usize = 32;
-/// Those of them that are retries. The rest is for new records, so that a failed batch blocks no later one.
-const MAX_RETRY_COUNT: usize = 16;
+/// Bounds the work of one acknowledgment at its leader.
+const MAX_ACKNOWLEDGED_COUNT: usize = 4_096;
+/// The progress of partly delivered records takes at most this fraction of [`FeedConfig::max_delivery_bytes`].
+const TRACKING_DIVISOR: usize = 4;
 
-type QueueId = (GroupId, TableId);
-type QueueRecords = Vec<(Timestamp, FeedWrites)>;
+/// Requests in flight keep it after the queue has left the listing.
+type Queue = Rc<RefCell<QueueProgress>>;
 
-/// Runs one [`QueueDispatcher`] for each queue with records.
+enum Action {
+    /// Lists the queues after this pause.
+    ListQueues(Duration),
+    Read(Queue, QueueRead),
+    /// Waits until the feed can take this many bytes.
+    WaitForSpread(Queue, usize),
+    Deliver(Queue, Delivery, Vec<(Key, FeedValue)>),
+    Acknowledge(Queue, Vec<Timestamp>),
+}
+
+/// The end of an [`Action`].
+enum Event {
+    Listed(Duration, Vec<(GroupId, FeedQueueState)>),
+    /// The batch, and the owner of each of its writes.
+    Read(Queue, QueueRead, Option<(QueueBatch, Vec<Option<GroupId>>)>),
+    Spread(Queue),
+    Delivered(Queue, Delivery, Result<(), GroupError>),
+    Acknowledged(Queue, Vec<Timestamp>, bool),
+}
+
+/// Delivers every queue with records, and never returns.
 pub(crate) async fn dispatch_queues(host: &impl FeedHost, config: FeedConfig) {
-    let pending_ids = &RefCell::new(BTreeSet::new());
-    let running_ids = &RefCell::new(BTreeSet::new());
     let limiter = &SpreadLimiter::default();
-    let mut dispatchers = FuturesUnordered::new();
+    let mut dispatcher = Dispatcher {
+        host,
+        config,
+        limiter,
+        windows: DeliveryWindows::new(config.max_delivery_bytes),
+        queues: BTreeMap::new(),
+        now: Duration::ZERO,
+        can_track_records: true,
+        actions: vec![Action::ListQueues(Duration::ZERO)],
+    };
+    let mut running_actions = FuturesUnordered::new();
     loop {
-        limiter.remove_finished_feeds(host);
-        let has_feeds = !host.get_map().feeds.is_empty();
-        let response = if has_feeds { call_node(host, JobRequest::ListFeedQueues).await } else { None };
-        let queue_ids = if let Some(JobResponse::FeedQueues(queue_ids)) = response { queue_ids } else { Vec::new() };
-        pending_ids.replace(queue_ids.into_iter().collect());
-        for &queue_id in pending_ids.borrow().iter().filter(|&&queue_id| running_ids.borrow_mut().insert(queue_id)) {
-            dispatchers.push(async move {
-                QueueDispatcher::new(host, config, limiter, queue_id)
-                    .drain_queue(|| pending_ids.borrow().contains(&queue_id))
-                    .await;
-                running_ids.borrow_mut().remove(&queue_id);
-            });
+        running_actions.extend(dispatcher.actions.drain(..).map(|action| execute_action(host, limiter, action)));
+        dispatcher.handle_event(running_actions.next().await.expect("a listing is always running"));
+    }
+}
+
+async fn execute_action(host: &impl FeedHost, limiter: &SpreadLimiter, action: Action) -> Event {
+    let get_ids = |queue: &Queue| (queue.borrow().group_id, queue.borrow().feed_id);
+    match action {
+        Action::ListQueues(pause) => {
+            if !pause.is_zero() {
+                host.sleep_for(pause).await;
+            }
+            let has_feeds = !host.get_map().feeds.is_empty();
+            let response = if has_feeds { call_node(host, JobRequest::ListFeedQueues).await } else { None };
+            Event::Listed(pause, if let Some(JobResponse::FeedQueues(states)) = response { states } else { Vec::new() })
         }
-        let progress = async {
-            while dispatchers.next().await.is_some() {}
-            pending::<()>().await;
-        };
-        let pause = host.sleep_for(if has_feeds { config.batch_interval } else { IDLE_INTERVAL });
-        select(pin!(progress), pin!(pause)).await;
+        Action::Read(queue, read) => {
+            let result = read_queue(host, get_ids(&queue), read.range).await;
+            Event::Read(queue, read, result)
+        }
+        Action::WaitForSpread(queue, size_bytes) => {
+            limiter.wait_for_spread(host, get_ids(&queue).1, size_bytes).await;
+            Event::Spread(queue)
+        }
+        Action::Deliver(queue, delivery, values) => {
+            let result = call_group(host, Some(delivery.owner), FeedRequest::Apply(values)).await;
+            Event::Delivered(queue, delivery, result.map(drop))
+        }
+        Action::Acknowledge(queue, sequences) => {
+            let (group_id, feed_id) = get_ids(&queue);
+            let request = FeedRequest::AcknowledgeQueue { feed_id, sequences: sequences.clone() };
+            Event::Acknowledged(queue, sequences, call_group(host, Some(group_id), request).await.is_ok())
+        }
     }
 }
 
-/// Returns the value with the highest version for each key of `records`.
-fn collect_latest_values(records: &QueueRecords) -> BTreeMap<Key, FeedValue> {
-    let mut values = BTreeMap::new();
-    for &(version, ref writes) in records {
-        values.extend(writes.iter().cloned().map(|(key, payload)| (key, FeedValue { version, payload })));
+/// Returns the first records of `range`, and the owner of each of their writes.
+async fn read_queue(
+    host: &impl FeedHost,
+    (group_id, feed_id): (GroupId, TableId),
+    SequenceRange { after, through }: SequenceRange,
+) -> Option<(QueueBatch, Vec<Option<GroupId>>)> {
+    let response = call_group(host, Some(group_id), FeedRequest::ReadQueue { feed_id, after, through }).await;
+    let Ok(FeedResponse::Batch(batch)) = response else { return None };
+    let keys: Vec<_> = batch.records.iter().flat_map(|(_, writes)| writes).map(|(key, _)| key.clone()).collect();
+    if keys.is_empty() {
+        return Some((batch, Vec::new()));
     }
-    values
+    let Some(JobResponse::Owners(owners)) = call_node(host, JobRequest::FindOwners(keys)).await else { return None };
+    Some((batch, owners))
 }
 
-fn count_payload_bytes(records: &QueueRecords) -> usize {
-    records.iter().flat_map(|(_, writes)| writes).filter_map(|(_, payload)| Some(payload.as_ref()?.len())).sum()
+fn count_payload_bytes(batch: &QueueBatch) -> usize {
+    batch.records.iter().flat_map(|(_, writes)| writes).filter_map(|(_, payload)| Some(payload.as_ref()?.len())).sum()
 }
 
-struct QueueDispatcher<'a, H> {
+struct Dispatcher<'a, H> {
     host: &'a H,
     config: FeedConfig,
     limiter: &'a SpreadLimiter,
-    group_id: GroupId,
-    feed_id: TableId,
-    /// Every record up to this sequence is acknowledged, in flight, or in `failed_ranges`.
-    cursor: Cell<Timestamp>,
-    /// The arguments `after` and `through` of the reads that must be repeated.
-    failed_ranges: RefCell<VecDeque<(Timestamp, Timestamp)>>,
-    retry_count: Cell<usize>,
+    windows: DeliveryWindows,
+    queues: BTreeMap<(GroupId, TableId), Queue>,
+    /// The sum of the pauses between listings.
+    now: Duration,
+    can_track_records: bool,
+    /// The actions to start.
+    actions: Vec<Action>,
 }
 
-impl<'a, H: FeedHost> QueueDispatcher<'a, H> {
-    fn new(host: &'a H, config: FeedConfig, limiter: &'a SpreadLimiter, (group_id, feed_id): QueueId) -> Self {
-        let (cursor, failed_ranges, retry_count) = Default::default();
-        Self { host, config, limiter, group_id, feed_id, cursor, failed_ranges, retry_count }
-    }
-
-    /// Delivers batches concurrently for as long as `is_pending` holds.
-    async fn drain_queue(&self, is_pending: impl Fn() -> bool) {
-        let is_pending = &is_pending;
-        let batches = stream::unfold(false, |should_pause| async move {
-            if should_pause {
-                self.host.sleep_for(self.config.batch_interval).await;
+impl<H: FeedHost> Dispatcher<'_, H> {
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::Listed(pause, states) => self.handle_listing(pause, states),
+            Event::Read(queue, read, None) => queue.borrow_mut().cancel_read(&mut self.windows, &read),
+            Event::Read(queue, read, Some((batch, owners))) => self.handle_batch(queue, read, batch, owners),
+            Event::Spread(queue) => queue.borrow_mut().resume_reads(),
+            Event::Delivered(queue, delivery, result) => {
+                let Self { windows, can_track_records, now, .. } = self;
+                let sequences = queue.borrow_mut().finish_delivery(windows, delivery, result, *can_track_records, *now);
+                self.start_acknowledgments(&queue, &sequences);
             }
-            if !is_pending() {
-                return None;
+            Event::Acknowledged(queue, sequences, has_succeeded) => {
+                queue.borrow_mut().finish_acknowledgment(sequences, has_succeeded);
             }
-            let retried = self.read_failed_records().await;
-            let mut new = self.read_new_records().await;
-            if self.limiter.wait_for_spread(self.host, self.feed_id, count_payload_bytes(&new.records)).await {
-                // The redirects of this batch update the routes before the backlog follows.
-                self.deliver_records(std::mem::take(&mut new.records)).await;
-            }
-            let should_pause = new.paused_at.is_none() && retried.paused_at.is_none();
-            let deliveries =
-                [Either::Left(self.retry_records(retried.records)), Either::Right(self.deliver_records(new.records))];
-            Some((stream::iter(deliveries), should_pause))
-        });
-        batches.flatten().for_each_concurrent(MAX_BATCH_COUNT, |delivery| delivery).await;
-    }
-
-    async fn read_queue(&self, after: Timestamp, through: Timestamp) -> Option<QueueBatch> {
-        let request = FeedRequest::ReadQueue { feed_id: self.feed_id, after, through };
-        match call_group(self.host, Some(self.group_id), request).await {
-            Ok(FeedResponse::Batch(batch)) => Some(batch),
-            _ => None,
         }
     }
 
-    async fn read_new_records(&self) -> QueueBatch {
-        let batch = self.read_queue(self.cursor.get(), Timestamp(u64::MAX)).await.unwrap_or_default();
-        if let Some(cursor) = batch.paused_at.or(batch.records.last().map(|(sequence, _)| *sequence)) {
-            self.cursor.set(cursor);
+    /// Follows the listing, and starts the reads that fit. The queue that has waited longest is first.
+    fn handle_listing(&mut self, pause: Duration, states: Vec<(GroupId, FeedQueueState)>) {
+        self.now += pause;
+        self.limiter.remove_finished_feeds(self.host);
+        self.queues.values().for_each(|queue| queue.borrow_mut().listed_state = None);
+        let mut queues = Vec::with_capacity(states.len());
+        for (group_id, state) in states {
+            let create_queue = || Rc::new(RefCell::new(QueueProgress::new(group_id, state.feed_id)));
+            let queue = self.queues.entry((group_id, state.feed_id)).or_insert_with(create_queue);
+            queue.borrow_mut().listed_state = Some(state);
+            queues.push(queue.clone());
         }
-        batch
+        self.queues.retain(|_, queue| queue.borrow().listed_state.is_some());
+        let record_count: usize = queues.iter().map(|queue| queue.borrow().count_tracked_records()).sum();
+        self.can_track_records =
+            record_count * TRACKED_RECORD_BYTES < self.config.max_delivery_bytes / TRACKING_DIVISOR;
+        queues.sort_by_cached_key(|queue| queue.borrow().get_wait_start());
+        for queue in queues {
+            let sequences = queue.borrow_mut().handle_tick(self.now);
+            self.start_acknowledgments(&queue, &sequences);
+            self.start_read(queue);
+        }
+        let has_feeds = !self.host.get_map().feeds.is_empty();
+        self.actions.push(Action::ListQueues(if has_feeds { self.config.batch_interval } else { IDLE_INTERVAL }));
     }
 
-    async fn read_failed_records(&self) -> QueueBatch {
-        let range = self.failed_ranges.borrow_mut().pop_front_if(|_| self.retry_count.get() < MAX_RETRY_COUNT);
-        let Some((after, through)) = range else { return QueueBatch::default() };
-        let batch = self.read_queue(after, through).await;
-        if let Some(after) = batch.as_ref().map_or(Some(after), |batch| batch.paused_at) {
-            self.failed_ranges.borrow_mut().push_front((after, through));
+    fn handle_batch(&mut self, queue: Queue, read: QueueRead, batch: QueueBatch, owners: Vec<Option<GroupId>>) {
+        let (feed_id, size_bytes) = (queue.borrow().feed_id, count_payload_bytes(&batch));
+        if read.is_new && !self.limiter.try_reserve_bytes(&self.host.get_map(), feed_id, size_bytes) {
+            queue.borrow_mut().cancel_read(&mut self.windows, &read);
+            queue.borrow_mut().suspend_reads();
+            return self.actions.push(Action::WaitForSpread(queue, size_bytes));
         }
-        batch.unwrap_or_default()
+        let deliveries = queue.borrow_mut().start_deliveries(&mut self.windows, &read, batch, owners, self.now);
+        let actions = deliveries.into_iter().map(|(delivery, values)| Action::Deliver(queue.clone(), delivery, values));
+        self.actions.extend(actions);
+        self.start_read(queue);
     }
 
-    async fn retry_records(&self, records: QueueRecords) {
-        self.retry_count.update(|count| count + 1);
-        self.deliver_records(records).await;
-        self.retry_count.update(|count| count - 1);
+    fn start_read(&mut self, queue: Queue) {
+        let read = queue.borrow_mut().start_read(&mut self.windows, self.now);
+        self.actions.extend(read.map(|read| Action::Read(queue, read)));
     }
 
-    /// Applies and acknowledges `records`. If that fails for any of them, their range is read again later.
-    async fn deliver_records(&self, records: QueueRecords) {
-        let (Some(&(first, _)), Some(&(last, _))) = (records.first(), records.last()) else { return };
-        let applied_keys = self.apply_values(collect_latest_values(&records)).await;
-        let applied_records =
-            records.iter().filter(|(_, writes)| writes.iter().all(|(key, _)| applied_keys.contains(key)));
-        let sequences: Vec<_> = applied_records.map(|(sequence, _)| *sequence).collect();
-        let mut is_complete = sequences.len() == records.len();
-        if !sequences.is_empty() {
-            let request = FeedRequest::AcknowledgeQueue { feed_id: self.feed_id, sequences };
-            is_complete &= call_group(self.host, Some(self.group_id), request).await.is_ok();
-        }
-        if !is_complete {
-            self.failed_ranges.borrow_mut().push_back((Timestamp(first.0 - 1), last));
-        }
-    }
-
-    /// Sends one request to each owner, and returns the keys that were applied. A redirect updates the node's routes.
-    async fn apply_values(&self, values: BTreeMap<Key, FeedValue>) -> BTreeSet<Key> {
-        let response = call_node(self.host, JobRequest::FindOwners(values.keys().cloned().collect())).await;
-        let Some(JobResponse::Owners(owners)) = response else { return BTreeSet::new() };
-        let mut values_by_owner: BTreeMap<GroupId, Vec<(Key, FeedValue)>> = BTreeMap::new();
-        for (owner, value) in owners.into_iter().zip(values).filter_map(|(owner, value)| Some((owner?, value))) {
-            values_by_owner.entry(owner).or_default().push(value);
-        }
-        let calls = values_by_owner.into_iter().map(async |(owner, values)| {
-            let keys: Vec<_> = values.iter().map(|(key, _)| key.clone()).collect();
-            call_group(self.host, Some(owner), FeedRequest::Apply(values)).await.map_or(Vec::new(), |_| keys)
-        });
-        join_all(calls).await.into_iter().flatten().collect()
+    fn start_acknowledgments(&mut self, queue: &Queue, sequences: &[Timestamp]) {
+        let chunks = sequences.chunks(MAX_ACKNOWLEDGED_COUNT);
+        self.actions.extend(chunks.map(|chunk| Action::Acknowledge(queue.clone(), chunk.to_vec())));
     }
 }

@@ -15,6 +15,8 @@ const ROOT_GROUP: GroupId = GroupId(1);
 const OTHER_GROUP: GroupId = GroupId(2);
 const RECORD_BYTES: usize = 64 << 10;
 const TICK: Duration = Duration::from_millis(10);
+/// The polls at each `TICK`.
+const POLL_COUNT: usize = 10;
 
 /// A node with a virtual clock. Each read of its queue returns one record, and each delivery takes one `TICK`.
 #[derive(Default)]
@@ -69,7 +71,8 @@ impl TestNode {
     fn run_for(&self, dispatchers: &mut (impl Future<Output = ()> + Unpin), duration: Duration) {
         for _ in 0..duration.as_millis() / TICK.as_millis() {
             self.now.update(|now| now + TICK);
-            assert_eq!((&mut *dispatchers).now_or_never(), None);
+            // A `FuturesUnordered` returns after two futures have woken themselves, as each timer here does.
+            (0..POLL_COUNT).for_each(|_| assert_eq!((&mut *dispatchers).now_or_never(), None));
         }
     }
 
@@ -107,7 +110,12 @@ impl FeedClient for TestNode {
         let ClientRequest::Job(job) = request else { panic!("request={request:?}") };
         Ok(ClientResponse::Job(match *job {
             JobRequest::ListFeedQueues if self.queue.borrow().is_empty() => JobResponse::FeedQueues(Vec::new()),
-            JobRequest::ListFeedQueues => JobResponse::FeedQueues(vec![(GroupId(3), self.get_feed_id())]),
+            JobRequest::ListFeedQueues => {
+                let (feed_id, last_sequence) = (self.get_feed_id(), self.queue.borrow().last().copied());
+                let size_bytes = (self.queue.borrow().len() * RECORD_BYTES) as u64;
+                let state = FeedQueueState { feed_id, size_bytes, head: Timestamp(0), last_sequence };
+                JobResponse::FeedQueues(vec![(GroupId(3), state)])
+            }
             JobRequest::FindOwners(keys) => {
                 let owner = if self.has_new_route.get() { OTHER_GROUP } else { ROOT_GROUP };
                 JobResponse::Owners(vec![Some(owner); keys.len()])

@@ -19,6 +19,8 @@ pub struct FeedConfig {
     pub sample_interval: Duration,
     /// The records of one object of the stream archive, before their compression.
     pub object_bytes: usize,
+    /// The memory of the records that all queues together have read and not yet delivered.
+    pub max_delivery_bytes: usize,
 }
 
 impl Default for FeedConfig {
@@ -29,6 +31,7 @@ impl Default for FeedConfig {
             fast_round_interval: Duration::from_millis(5),
             sample_interval: Duration::from_secs(2),
             object_bytes: 16 << 20,
+            max_delivery_bytes: 8 << 20,
         }
     }
 }

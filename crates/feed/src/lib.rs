@@ -9,10 +9,14 @@ mod backfill;
 mod check;
 mod client;
 mod coordinator;
+mod delivery_windows;
 mod dispatcher;
 #[cfg(test)]
 mod dispatcher_tests;
 mod host;
+#[cfg(test)]
+mod isolation_tests;
+mod queue_progress;
 mod reads;
 mod retention;
 mod shard_reader;

@@ -28,23 +28,23 @@ fn is_spreading_stream(map: &ClusterMap, feed_id: TableId) -> bool {
 }
 
 impl SpreadLimiter {
-    /// Completes once `size_bytes` can be delivered to `feed_id`, and returns whether it has waited.
-    pub(crate) async fn wait_for_spread(&self, host: &impl FeedHost, feed_id: TableId, size_bytes: usize) -> bool {
-        for poll_count in 0..MAX_POLL_COUNT {
+    /// Completes once `size_bytes` can be delivered to `feed_id`.
+    pub(crate) async fn wait_for_spread(&self, host: &impl FeedHost, feed_id: TableId, size_bytes: usize) {
+        for _ in 0..MAX_POLL_COUNT {
             if self.try_reserve_bytes(&host.get_map(), feed_id, size_bytes) {
-                return poll_count > 0;
+                return;
             }
             host.sleep_for(POLL_INTERVAL).await;
         }
         self.remaining_bytes.borrow_mut().insert(feed_id, usize::MAX);
-        true
     }
 
     pub(crate) fn remove_finished_feeds(&self, host: &impl FeedHost) {
         self.remaining_bytes.borrow_mut().retain(|&feed_id, _| is_spreading_stream(&host.get_map(), feed_id));
     }
 
-    fn try_reserve_bytes(&self, map: &ClusterMap, feed_id: TableId, size_bytes: usize) -> bool {
+    /// Returns whether `size_bytes` can be delivered to `feed_id` now.
+    pub(crate) fn try_reserve_bytes(&self, map: &ClusterMap, feed_id: TableId, size_bytes: usize) -> bool {
         if !is_spreading_stream(map, feed_id) {
             return true;
         }

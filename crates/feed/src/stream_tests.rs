@@ -18,6 +18,7 @@ const CONFIG: FeedConfig = FeedConfig {
     fast_round_interval: Duration::ZERO,
     sample_interval: Duration::from_secs(2),
     object_bytes: 32,
+    max_delivery_bytes: 0,
 };
 
 type Callback = Box<dyn FnOnce(&TestCluster)>;

@@ -27,11 +27,10 @@ pub(crate) enum CallOrigin {
 }
 
 impl Node {
-    /// Returns an overload of `limit` if the node cannot start a further call for a client. Lookups have a count of
-    /// their own, since one of them can ask every group.
+    /// Returns an overload of `limit` if the node cannot start a further call for a client. Lookups and table
+    /// operations each count only their own calls, so that calls to an unavailable group refuse no table operation.
     pub(crate) fn check_call_count(&self, limit: Limit) -> Result<(), Overload> {
-        let other_count = self.call_origins.len() as u64 - self.lookup_call_count;
-        let call_count = if limit == Limit::RetryLookups { self.lookup_call_count } else { other_count };
+        let call_count = if limit == Limit::RetryLookups { self.lookup_call_count } else { self.catalog_call_count };
         if call_count < MAX_CALL_COUNT { Ok(()) } else { Err(Overload::new(limit, None, call_count, MAX_CALL_COUNT)) }
     }
 
@@ -45,6 +44,7 @@ impl Node {
         deadline: Option<MonotonicTime>,
     ) {
         self.lookup_call_count += u64::from(matches!(origin, CallOrigin::RetryLookup { .. }));
+        self.catalog_call_count += u64::from(matches!(origin, CallOrigin::Catalog { .. }));
         let token = self.call_origins.insert(origin) as u64;
         let deadline = deadline.unwrap_or(self.now + CALL_TIMEOUT);
         self.run_router(|router, context| router.submit_call(context, token, group_id, request, deadline));
@@ -68,7 +68,10 @@ impl Node {
             CallOrigin::Agent { call_id } => {
                 self.run_agent(|agent, now, _| agent.handle_call_result(now, call_id, result))
             }
-            CallOrigin::Catalog { token, call } => self.finish_catalog_request(token, call, result),
+            CallOrigin::Catalog { token, call } => {
+                self.catalog_call_count -= 1;
+                self.finish_catalog_request(token, call, result);
+            }
             CallOrigin::Job { token } => self.respond_to_job(token, JobResponse::Call(result)),
             CallOrigin::ExpiryPermit { expires_at } => self.grant_expiry_permit(expires_at, result),
             CallOrigin::RetryLookup { index } => {

@@ -69,6 +69,8 @@ pub struct Node {
     pub(crate) call_origins: Slab<CallOrigin>,
     /// Those of them that belong to `write_lookups`.
     pub(crate) lookup_call_count: u64,
+    /// Those of them that are table operations.
+    pub(crate) catalog_call_count: u64,
     pub(crate) delegated_replies: DelegatedReplies,
     pub(crate) recreated_tables: RecreatedTableDeduplicator,
     pub(crate) write_lookups: Slab<WriteLookup>,
@@ -150,6 +152,7 @@ impl Node {
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
             lookup_call_count: 0,
+            catalog_call_count: 0,
             delegated_replies: DelegatedReplies::default(),
             recreated_tables: RecreatedTableDeduplicator::default(),
             write_lookups: Slab::new(),

@@ -79,9 +79,9 @@ impl Node {
                 self.respond_to_job(token, JobResponse::Memory { limit_bytes });
             }
             JobRequest::ListFeedQueues => {
-                let queues = self.iterate_partition_leaders().flat_map(|(group_id, _, leader)| {
-                    leader.list_feed_backlogs().into_iter().map(move |backlog| (group_id, backlog.feed_id))
-                });
+                let queues = self
+                    .iterate_partition_leaders()
+                    .flat_map(|(group_id, _, leader)| leader.iterate_feed_queues().map(move |state| (group_id, state)));
                 self.respond_to_job(token, JobResponse::FeedQueues(queues.collect()));
             }
             JobRequest::FindOwners(keys) => {

@@ -100,6 +100,11 @@ impl PartitionLeader {
         self.group.feeds.list_backlogs()
     }
 
+    /// Returns the queues that can have records.
+    pub fn iterate_feed_queues(&self) -> impl Iterator<Item = coppicedb_protocol::FeedQueueState> {
+        self.group.feeds.iterate_queue_states()
+    }
+
     /// Returns what time to live needs, if the synchronized clocks have passed `unix_seconds`.
     pub fn find_expiry_demand(&self, map: &ClusterMap, unix_seconds: Option<u64>) -> ExpiryDemand {
         find_expiry_demand(&self.group.tree, map, unix_seconds)

@@ -278,8 +278,8 @@ pub enum JobResponse {
     Memory {
         limit_bytes: u64,
     },
-    /// The group and the feed of each queue with records, among the groups that the node leads.
-    FeedQueues(Vec<(GroupId, TableId)>),
+    /// The group and the state of each queue with records, among the groups that the node leads.
+    FeedQueues(Vec<(GroupId, crate::FeedQueueState)>),
     /// The presumed owner of each key, or `None` if the node's map lacks its table.
     Owners(Vec<Option<GroupId>>),
 }

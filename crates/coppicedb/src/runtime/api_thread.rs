@@ -79,6 +79,7 @@ pub struct ApiThread {
     /// Among the threads of its shard.
     pub thread_index: usize,
     pub config: ServerConfig,
+    pub feed_config: coppicedb_feed::FeedConfig,
     pub tls_acceptor: Option<TlsAcceptor>,
     pub connections: mpsc::UnboundedReceiver<ClientConnection>,
 }
@@ -99,7 +100,7 @@ impl ApiThread {
         if is_last_thread {
             let feed_server = Rc::clone(&server);
             background_tasks.spawn_local(async move {
-                coppicedb_feed::run_node(feed_server.get_backend(), Default::default()).await
+                coppicedb_feed::run_node(feed_server.get_backend(), self.feed_config).await
             });
             let server = Rc::clone(&server);
             background_tasks

@@ -88,6 +88,8 @@ const HANDOFF_TIMEOUT: Duration = Duration::from_secs(5);
 /// The part of `--memory` for the program, its connections, the threads' heaps and the buffers of compactions.
 const FIXED_MEMORY_BYTES: u64 = 176 << 20;
 const FIXED_MEMORY_BYTES_PER_SHARD: u64 = 16 << 20;
+/// The deliveries to indexes and streams take this fraction of the memory, and at least their default in each shard.
+const DELIVERY_MEMORY_DIVISOR: u64 = 32;
 /// The API must be able to buffer its largest request.
 const MIN_API_BUFFER_BYTES: u64 = 24 << 20;
 
@@ -126,6 +128,9 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
     // peers are refused at once and try another node.
     let api_socket = bind_socket("--listen", options.listen)?;
     let peer_socket = bind_socket("--peer-listen", addresses.peer_listen)?;
+    let mut feed_config = coppicedb_feed::FeedConfig::default();
+    let delivery_bytes = (memory_bytes / DELIVERY_MEMORY_DIVISOR) as usize / shard_count;
+    feed_config.max_delivery_bytes = feed_config.max_delivery_bytes.max(delivery_bytes);
     let budget = Budget::new(thread_count);
     let mut node_config = build_node_config(options, &addresses, memory_bytes / shard_count as u64);
     node_config.budget = Some(budget.clone());
@@ -164,7 +169,18 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             let shared = Arc::clone(&shared);
             let config = server_config.clone();
             let tls_acceptor = tls_acceptor.clone();
-            (sender, ApiThread { shared, shard_index: index.into(), thread_index, config, tls_acceptor, connections })
+            (
+                sender,
+                ApiThread {
+                    shared,
+                    shard_index: index.into(),
+                    thread_index,
+                    config,
+                    feed_config,
+                    tls_acceptor,
+                    connections,
+                },
+            )
         };
         let api_thread_count = shared.get_shard(index.into()).get_api_threads().len();
         let (senders, api_threads): (Vec<_>, _) = (0..api_thread_count).map(create_api_thread).unzip();

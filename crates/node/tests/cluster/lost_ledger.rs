@@ -140,3 +140,17 @@ fn test_gateway_that_fails_in_a_token_check_leaves_no_token_locked() {
     let oldest_age = cluster.iterate_nodes().map(|(_, node)| node.measure_oldest_intent_age()).max();
     assert_eq!(oldest_age, Some(Duration::ZERO));
 }
+
+#[test]
+fn test_background_calls_to_a_group_without_a_quorum_refuse_no_table_operation() {
+    let (mut cluster, _, gateway, lost_indexes) = create_separate_groups();
+    lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
+    let group_id = Some(cluster.get_node(gateway).get_map().tables[&coppicedb_model::TableId::LEDGER].root_group_id);
+    for _ in 0..5_000 {
+        let request = GroupRequest::Feed(Box::new(FeedRequest::CheckRank { rank: 1 }));
+        cluster.submit_request(gateway, ClientRequest::Job(Box::new(JobRequest::Call { group_id, request })));
+    }
+    let request = ClientRequest::Catalog(CatalogRequest::Describe { name: TABLE_NAME.into() });
+    let result = cluster.execute_request(gateway, request);
+    assert!(result.is_ok(), "result={result:?}");
+}

@@ -12,7 +12,8 @@ pub(crate) use queue::build_queue_range;
 use crate::layout::RecordKind;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    ClusterMap, FeedBacklog, FeedWrites, GroupStore, LeaderContext, MonotonicTime, Timestamp, Watermarks,
+    ClusterMap, FeedBacklog, FeedQueueState, FeedWrites, GroupStore, LeaderContext, MonotonicTime, Timestamp,
+    Watermarks,
 };
 use queue::FeedQueue;
 use serde::{Deserialize, Serialize};
@@ -120,6 +121,10 @@ impl Feeds {
             Some(FeedBacklog { feed_id, size_bytes: queue.get_size_bytes(), lag_ms: lag.as_millis() as u64 })
         });
         backlogs.collect()
+    }
+
+    pub(crate) fn iterate_queue_states(&self) -> impl Iterator<Item = FeedQueueState> {
+        self.queues.values().filter_map(FeedQueue::get_state)
     }
 
     pub(crate) fn open_tombstones(&mut self, feed_id: TableId) -> &mut Tombstones {

@@ -5,7 +5,9 @@
 use super::shared_items::{MIN_SHARED_BYTES, get_referenced_bytes, release_shared_item};
 use crate::layout::{FEED_QUEUES, RecordKind};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, get_next_key};
-use coppicedb_protocol::{Effect, FeedWrites, GroupStore, QueueBatch, Timestamp, decode_stored, encode};
+use coppicedb_protocol::{
+    Effect, FeedQueueState, FeedWrites, GroupStore, QueueBatch, Timestamp, decode_stored, encode,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -118,6 +120,13 @@ impl FeedQueue {
 
     pub(crate) fn get_size_bytes(&self) -> u64 {
         self.record.size_bytes
+    }
+
+    /// Returns `None` if there is no record.
+    pub(super) fn get_state(&self) -> Option<FeedQueueState> {
+        let QueueRecord { feed_id, size_bytes, .. } = self.record;
+        let last_sequence = self.tail.records.back().map(|record| record.0);
+        Some(FeedQueueState { feed_id, size_bytes, head: self.get_head()?, last_sequence })
     }
 
     /// Returns a sequence below those of all records, or `None` if there is no record.

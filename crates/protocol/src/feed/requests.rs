@@ -50,6 +50,19 @@ pub struct FeedMark {
     pub has_readers: bool,
 }
 
+/// A queue with records. The value changes with each new record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedQueueState {
+    /// The feed that gets the records.
+    pub feed_id: TableId,
+    /// About the size of all records.
+    pub size_bytes: u64,
+    /// A sequence below those of all records.
+    pub head: Timestamp,
+    /// The sequence of the last record, unless an earlier leader has appended it.
+    pub last_sequence: Option<Timestamp>,
+}
+
 /// Consecutive records of a queue.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct QueueBatch {

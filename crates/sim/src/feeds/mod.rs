@@ -95,6 +95,7 @@ impl FeedCheck {
             fast_round_interval: choose_duration(rng, 5.0..100.0),
             sample_interval: choose_duration(rng, 200.0..1e3),
             object_bytes: choose_magnitude(rng, 500.0..20e3) as usize,
+            max_delivery_bytes: choose_magnitude(&mut rng.clone(), 64e3..8e6) as usize,
         };
         let host = SimulatedFeedHost::create_client(simulation);
         Self {
