@@ -5,6 +5,7 @@
 //! | The API thread | One large step runs in each pass, a page is encoded in several, and another thread hashes and decodes a large body |
 //! | Turns, peer connections and logs | Few bytes of large writes are in the cluster at once; the others wait here |
 //! | Memory | A multi-item read waits for capacity only after a sample has shown that its result is large |
+//! | Memory, for the stream archive | Its reads have a capacity of their own, because they keep their memory while it does not answer |
 //!
 //! Requests wait for capacity in arrival order. One that is slow gives its reservation back, so that an unavailable
 //! group does not block the requests for the others. See `journal/decisions/133-large-writes.md` and
@@ -34,6 +35,8 @@ const WRITE_RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
 const CAPACITY_DIVISOR: usize = 4;
 /// Likewise for the samples of pages, most of which are far below their limit.
 const SAMPLE_CAPACITY_DIVISOR: usize = 2;
+/// Likewise for the reads of the stream archive.
+const ARCHIVE_CAPACITY_DIVISOR: usize = 4;
 
 impl<B: Backend> Server<B> {
     /// Waits before work on `size_bytes`, if that is large, until the thread has served its other connections. Large
@@ -179,6 +182,13 @@ impl<B: Backend> Server<B> {
             self.check_buffered_bytes(1)?;
         }
         run_with_reservation(reservation, READ_RESERVATION_TIMEOUT, read_sample(LARGE_STEP_BYTES)).await
+    }
+
+    /// Waits until a read of `size_bytes` from the stream archive fits the capacity for such reads.
+    pub(crate) async fn acquire_archive_capacity(&self, size_bytes: usize) -> SemaphorePermit<'_> {
+        let capacity_bytes = (self.config.max_buffered_bytes / ARCHIVE_CAPACITY_DIVISOR).min(u32::MAX as usize);
+        let semaphore = self.config.archive_capacity.get_or_init(|| Semaphore::new(capacity_bytes));
+        semaphore.acquire_many(size_bytes.min(capacity_bytes) as u32).await.expect("the semaphore is never closed")
     }
 
     /// Counts an item of `size_bytes` while the rest of its batch is read, unless that exceeds the memory limit.

@@ -41,6 +41,7 @@ pub struct ServerConfig {
     pub(crate) read_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) sample_capacity: Arc<OnceLock<Semaphore>>,
     pub(crate) write_capacity: Arc<Semaphore>,
+    pub(crate) archive_capacity: Arc<OnceLock<Semaphore>>,
 }
 
 impl ServerConfig {
@@ -57,6 +58,7 @@ impl ServerConfig {
             read_capacity: Arc::default(),
             sample_capacity: Arc::default(),
             write_capacity: Arc::new(Semaphore::new(WRITE_CAPACITY_BYTES)),
+            archive_capacity: Arc::default(),
         }
     }
 }

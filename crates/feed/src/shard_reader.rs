@@ -111,7 +111,10 @@ impl<C: FeedClient> ShardReader<'_, C> {
         };
         match frame.and_then(decode_frame) {
             Ok(records) => Ok(records),
-            Err(_) if block.last.get_sequence() <= self.get_table().read_horizon().await? => Err(StreamError::Trimmed),
+            // A stalled archive leaves no time for the read of the horizon, whose error must not replace its own.
+            Err(_) if block.last.get_sequence() <= self.get_table().read_horizon().await.unwrap_or_default() => {
+                Err(StreamError::Trimmed)
+            }
             Err(message) => Err(StreamError::Archive(message)),
         }
     }

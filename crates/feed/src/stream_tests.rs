@@ -446,7 +446,6 @@ fn test_consumer_that_opens_a_child_after_two_retention_periods_skips_no_record(
 }
 
 #[test]
-#[should_panic(expected = "known issue 671")]
 fn test_read_from_a_stalled_archive_reports_the_archive() {
     let cluster = TestCluster::new(3_600);
     [10, 20].into_iter().for_each(|sequence| cluster.add_record(sequence));
@@ -456,5 +455,5 @@ fn test_read_from_a_stalled_archive_reports_the_archive() {
     cluster.is_archive_stalled.set(true);
     let result = cluster.read_sequences(0);
     assert!(cluster.is_deadline_exceeded.get());
-    assert_eq!(result, Err(StreamError::Archive("timeout".into())), "known issue 671");
+    assert_eq!(result, Err(StreamError::Archive("timeout".into())));
 }

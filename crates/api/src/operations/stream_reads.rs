@@ -201,9 +201,12 @@ impl<B: Backend> PageSource for Call<'_, B> {
             .archive
             .clone()
             .ok_or("this node does not know its location yet")?;
-        let _reservation =
-            self.server.reserve_item((range.end - range.start) as usize).map_err(|error| error.message)?;
-        let read = self.server.backend.read_object(&archive.location, name, range);
+        let read = async {
+            let size_bytes = (range.end - range.start) as usize;
+            let _permit = self.server.acquire_archive_capacity(size_bytes).await;
+            let _reservation = self.server.reserve_item(size_bytes).map_err(|error| error.message)?;
+            self.server.backend.read_object(&archive.location, name, range).await
+        };
         let result = tokio::time::timeout_at(self.get_read_deadline(), read).await;
         result.unwrap_or_else(|_| Err(format!("it has not answered within timeout={REQUEST_TIMEOUT:?}")))
     }

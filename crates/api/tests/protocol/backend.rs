@@ -12,7 +12,7 @@ pub type Interceptor = Box<dyn FnMut(&MemoryBackend, &ClientRequest) -> Option<C
 
 #[derive(Default)]
 pub struct MemoryBackend {
-    catalog: RefCell<ClusterMap>,
+    pub catalog: RefCell<ClusterMap>,
     /// Replaces the catalog as the node's copy of the map.
     pub stale_map: RefCell<Option<ClusterMap>>,
     ledger: RefCell<BTreeMap<Key, u128>>,
@@ -185,6 +185,9 @@ impl MemoryBackend {
             CatalogRequest::FindDeleted { .. } | CatalogRequest::RenewDeleted { .. } => unreachable!("a node sends it"),
             CatalogRequest::RecordRefusal { .. } => return CatalogResponse::Refusal(0),
             CatalogRequest::FindRefusal { .. } => return CatalogResponse::NotFound,
+            CatalogRequest::ListStreams { .. } => {
+                return CatalogResponse::Streams(catalog.feeds.iterate_feeds().cloned().collect());
+            }
             CatalogRequest::GetExpiryDelay => return CatalogResponse::ExpiryDelay(DISABLING_DELAY),
             CatalogRequest::Delete { name, .. } => {
                 find_table(&name).map(|table| TableRecord { is_deleting: true, ..(*table).clone() })
@@ -261,6 +264,11 @@ impl Backend for MemoryBackend {
             }
             ClientRequest::Catalog(request) => ClientResponse::Catalog(self.execute_catalog_request(request)),
         })
+    }
+
+    /// The stream archive never answers.
+    async fn read_object(&self, _: &Location, _: &str, _: std::ops::Range<u64>) -> Result<bytes::Bytes, String> {
+        std::future::pending().await
     }
 
     fn is_overloaded(&self) -> bool {

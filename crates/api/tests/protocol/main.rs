@@ -16,5 +16,6 @@ mod memory;
 mod pages;
 mod refusals;
 mod replaced_tables;
+mod stream_archive;
 mod tables;
 mod transactions;
