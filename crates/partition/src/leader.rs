@@ -137,6 +137,7 @@ impl PartitionLeader {
 
     fn run_maintenance(&mut self, context: &mut LeaderContext<'_>) {
         self.scheduler.request_recoveries(context, &mut self.group);
+        self.scheduler.remove_idle_queue_rates(context.now);
         self.group.intents.pending_updates.remove_old_attempts(context.now);
         if self.measure_oldest_intent_age(context.now) >= CLOCK_SAVE_AGE || self.group.migrations.has_sealed_range() {
             self.group.intents.save_epoch_once(context);

@@ -17,6 +17,7 @@ mod migrated_ranges;
 mod migration;
 mod operations;
 mod queue;
+mod queue_rates;
 mod retention;
 mod retried_writes;
 mod salvage;

@@ -62,9 +62,10 @@ pub(crate) struct Waiter {
     /// `None` while the request is being tried.
     operation: Option<Box<Operation>>,
     pub(crate) policy: WaitPolicy,
+    pub(crate) arrived_at: MonotonicTime,
     pub(crate) deadline: MonotonicTime,
     /// The attempt of a prepare.
-    attempt: Option<AttemptId>,
+    pub(crate) attempt: Option<AttemptId>,
     /// The items in whose queues it is. It is empty while the request waits for a migration, a prefetch or a turn.
     pub(crate) keys: Vec<Key>,
     /// The deadline, or the earlier time at which it may have to yield. `None` while [`Queues::timeouts`] lacks it.
@@ -124,7 +125,7 @@ impl Queues {
             self.min_unsorted_deadline = Some(self.min_unsorted_deadline.map_or(deadline, |time| time.min(deadline)));
         }
         let operation = Some(operation);
-        let waiter = Waiter { operation, policy, deadline, attempt, keys: Vec::new(), timeout_at };
+        let waiter = Waiter { operation, policy, arrived_at: now, deadline, attempt, keys: Vec::new(), timeout_at };
         let previous = self.waiters.insert(request_id, waiter);
         assert!(previous.is_none(), "request_id={request_id:?} already waits");
     }
@@ -237,6 +238,14 @@ impl Queues {
 
     pub(crate) fn get_queue_length(&self, key: &[u8]) -> usize {
         self.items.get(key).map_or(0, |queue| queue.ranked.len())
+    }
+
+    /// Returns whether at least `waiter_count` requests precede `request_id` in the queue of `key`, which it has joined.
+    pub(crate) fn is_behind_waiters(&self, key: &[u8], request_id: RequestId, waiter_count: usize) -> bool {
+        self.items.get(key).is_some_and(|queue| {
+            let excess_count = queue.ranked.len().saturating_sub(waiter_count);
+            queue.ranked.iter().rev().take(excess_count).any(|entry| entry.1 == request_id)
+        })
     }
 
     pub(crate) fn has_earlier_waiter(&self, key: &[u8], priority: AttemptId, request_id: RequestId) -> bool {

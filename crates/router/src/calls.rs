@@ -7,7 +7,7 @@
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
 
 use crate::addressing::{Resolver, Target, split_request};
-use crate::flow::{Charge, FlowControl};
+use crate::flow::{Charge, FlowControl, ItemWait};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
 use crate::page_round_trips::PageRoundTrips;
@@ -53,6 +53,10 @@ const MAX_PREPARE_DELAY_COUNT: u32 = 6;
 fn is_shed_batch_item(request: &GroupRequest, error: &GroupError) -> bool {
     matches!(request, GroupRequest::Write { call, .. } if call.is_in_batch)
         && matches!(error, GroupError::Overloaded(overload) if overload.limit == Limit::StorageBacklog)
+}
+
+fn is_item_queue_full(error: &GroupError) -> bool {
+    matches!(error, GroupError::Overloaded(overload) if overload.limit == Limit::ItemQueue)
 }
 
 /// Who receives the result of a call.
@@ -230,7 +234,8 @@ impl Calls {
     }
 
     pub fn remove_call(&mut self, index: usize) {
-        self.flow.release_charge(self.calls.remove(index).charge);
+        let Call { request, charge, .. } = self.calls.remove(index);
+        self.flow.release_charge(charge, &request);
     }
 
     /// Ends the deadline of a write, a prepare or an external call. Any other call of a transaction must still finish it.
@@ -315,6 +320,17 @@ impl Calls {
         let call = &mut self.calls[index];
         let call_age = context.now - call.progress.first_sent_at.unwrap_or(sent_at);
         self.flow.observe_reply(call.charge, &result, queueing_delay, call_age, sent_at, context.now);
+        let is_refused = result.as_ref().is_err_and(is_item_queue_full);
+        if result.is_ok() || is_refused {
+            let duration = call.progress.lock_wait;
+            let wait = ItemWait {
+                group_id,
+                duration,
+                is_refused,
+                sent_at: MonotonicTime::default() + (sent_at - MonotonicTime::default()).saturating_sub(duration),
+            };
+            self.flow.items.observe_wait(&call.request, wait, context.now);
+        }
         call.progress.queueing_delay = queueing_delay;
         self.record_slow_call(index, current_try, context.now);
         let call = &self.calls[index];
@@ -394,6 +410,9 @@ impl Calls {
     }
 
     pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
+        if self.flow.items.has_slow_items() && self.flow.is_tick_due(context.now) {
+            self.flow.items.open_windows(self.calls.iter().map(|(_, call)| &call.request), context.now);
+        }
         while let Some(&Reverse((due, index))) = self.delayed_indices.peek()
             && due <= context.now
         {
@@ -590,6 +609,10 @@ impl Calls {
                 }
                 self.retry_call(context, index, error, self.leaders.has_other_leader(group_id, node_id));
             }
+            // The attempt would keep its other items meanwhile.
+            GroupError::Overloaded(_) if is_item_queue_full(&error) && matches!(request, GroupRequest::Prepare(_)) => {
+                self.complete_call(index, Err(error));
+            }
             GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull | GroupError::ItemLost => {
                 progress.refusal_count += 1;
                 progress.delay_count = progress.delay_count.max(3);
@@ -634,7 +657,7 @@ impl Calls {
     /// Replaces a call by one for each distinct value of `targets`, and returns their indices.
     fn split_call<T: Copy + Eq>(&mut self, index: usize, targets: &[T]) -> SmallVec<[(T, usize); 8]> {
         let Call { request, progress, charge, .. } = self.calls.remove(index);
-        self.flow.release_charge(charge);
+        self.flow.release_charge(charge, &request);
         let parts = split_request(request, targets).into_iter();
         parts.map(|(target, request)| (target, self.insert_call(request, progress.clone()))).collect()
     }
@@ -678,7 +701,7 @@ impl Calls {
     fn complete_call(&mut self, index: usize, mut result: GroupResult) {
         self.end_try(index);
         let Call { request, progress, charge, .. } = self.calls.remove(index);
-        self.flow.release_charge(charge);
+        self.flow.release_charge(charge, &request);
         // An earlier try is irrelevant to anything but a client write if the table is deleted.
         let is_irrelevant = !request.is_client_write() && matches!(result, Err(GroupError::TableDropped));
         if result.is_err() && progress.is_maybe_executed && !is_irrelevant {

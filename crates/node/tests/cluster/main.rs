@@ -17,6 +17,7 @@ mod healed_partitions;
 mod health;
 mod heat;
 mod histories;
+mod hot_items;
 mod incomplete_rollbacks;
 mod index_changes;
 mod known_issues;

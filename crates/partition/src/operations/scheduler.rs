@@ -14,23 +14,27 @@ use super::{BlockReason, Operation, TryResult};
 use crate::config::PartitionConfig;
 use crate::group::Group;
 use crate::queue::Queues;
+use crate::queue_rates::QueueRates;
 use crate::retried_writes::RetriedWrites;
 use coppicedb_model::{Item, Key, KeyRange};
 use coppicedb_protocol::{
     Barrier, FeedRequest, GroupError, GroupRequest, GroupResponse, GroupResult, LeaderContext, LeaderOutput, Limit,
-    MonotonicTime, Overload, RequestId,
+    MAX_LEADER_WAIT, MonotonicTime, Overload, RequestId,
 };
 use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// A request yields if an item still has a younger holder this long after the wound, which may have been lost.
 const WOUND_TIMEOUT: Duration = Duration::from_millis(100);
+/// A prepare behind fewer requests is never refused for the rate of their queue.
+const MIN_REFUSED_QUEUE_LENGTH: usize = 64;
 /// A request that needs another owner of its hash key is refused while the group has this many calls to such owners.
 const MAX_OWNER_CALL_COUNT: usize = 1_024;
 
 /// Holds the requests that address keys from their arrival until their reply, and dispatches each try.
 pub(crate) struct Scheduler {
     queues: Queues,
+    queue_rates: QueueRates,
     request_budget: TurnBudget,
     /// Separate, so that new requests cannot keep a prepared transaction from committing.
     commit_budget: TurnBudget,
@@ -46,6 +50,7 @@ impl Scheduler {
     pub(crate) fn new(config: &PartitionConfig) -> Self {
         Self {
             queues: Queues::default(),
+            queue_rates: QueueRates::default(),
             request_budget: TurnBudget::default(),
             commit_budget: TurnBudget::default(),
             pause: WritePause::default(),
@@ -91,6 +96,10 @@ impl Scheduler {
     /// See [`Resolver::request_recoveries`].
     pub(crate) fn request_recoveries(&mut self, context: &mut LeaderContext<'_>, group: &mut Group) {
         self.create_resolver(group).request_recoveries(context);
+    }
+
+    pub(crate) fn remove_idle_queue_rates(&mut self, now: MonotonicTime) {
+        self.queue_rates.remove_idle_items(now);
     }
 
     pub(crate) fn refuse_all_waiters(&mut self, context: &mut LeaderContext<'_>, overload: Overload) {
@@ -317,6 +326,11 @@ impl Scheduler {
             return;
         };
         let result = self.try_operation(context, group, request_id, &mut operation);
+        if let Ok((GroupResponse::Vote(_), _)) = &result
+            && let Some(waiter) = self.queues.get_waiter(request_id)
+        {
+            waiter.keys.iter().for_each(|key| self.queue_rates.record_service(key, waiter.arrived_at, context.now));
+        }
         let Some(block_reason) = send_reply(context, request_id, result) else {
             return self.queues.remove_waiter(request_id);
         };
@@ -376,12 +390,11 @@ impl Scheduler {
                 context.counters.awaited_intent_count += 1;
                 context.emit_now(LeaderOutput::AwaitCommit(attempt));
             });
-            let length = self.queues.get_queue_length(&key) as u64;
-            let max_length = group.config.max_queue_length as u64;
-            if self.queues.join_queue(request_id, key) {
+            let length = self.queues.get_queue_length(&key);
+            if self.queues.join_queue(request_id, key.clone()) {
                 has_joined = true;
-                if length >= max_length {
-                    let overload = Overload::new(Limit::ItemQueue, Some(group.id), length, max_length);
+                if let Some(max_length) = self.find_exceeded_queue_length(group, request_id, &key, length) {
+                    let overload = Overload::new(Limit::ItemQueue, Some(group.id), length as u64, max_length as u64);
                     return self.queues.refuse_waiter(context, request_id, GroupError::Overloaded(overload));
                 }
             }
@@ -390,6 +403,25 @@ impl Scheduler {
         if has_joined && self.wound_younger_holders(context, group, request_id) {
             self.queues.advance_timeout(request_id, context.now + WOUND_TIMEOUT);
         }
+    }
+
+    /// Returns the limit that refuses a request which has joined `length` others in the queue of `key`. A prepare that
+    /// would outlast its try is refused too, since it would hold its other items, and then need a fence.
+    fn find_exceeded_queue_length(
+        &self,
+        group: &Group,
+        request_id: RequestId,
+        key: &Key,
+        length: usize,
+    ) -> Option<usize> {
+        if length >= group.config.max_queue_length {
+            return Some(group.config.max_queue_length);
+        }
+        if length < MIN_REFUSED_QUEUE_LENGTH || self.queues.get_waiter(request_id)?.attempt.is_none() {
+            return None;
+        }
+        let max_length = self.queue_rates.count_served_prepares(key, MAX_LEADER_WAIT)?.max(MIN_REFUSED_QUEUE_LENGTH);
+        self.queues.is_behind_waiters(key, request_id, max_length).then_some(max_length)
     }
 
     fn get_hash_key_wait(&mut self, request_id: RequestId) -> Option<&mut HashKeyWait> {

@@ -157,9 +157,8 @@ fn test_each_holder_that_blocks_a_request_is_awaited_once() {
     assert_eq!(cluster.awaited_commits, [holder, attempts[0]]);
 }
 
-/// Each waiting prepare holds its other items and a credit of its gateway, and is retried after the refusal.
+/// Each waiting prepare holds its other items and a credit of its gateway.
 #[test]
-#[should_panic(expected = "known issue 665")]
 fn test_prepare_is_refused_at_once_if_its_item_cannot_serve_it_before_its_deadline() {
     let mut cluster = Cluster::new();
     let key = create_key("bank", 1);
@@ -170,10 +169,35 @@ fn test_prepare_is_refused_at_once_if_its_item_cannot_serve_it_before_its_deadli
         cluster.advance_time(Duration::from_millis(10));
         cluster.commit_key(std::mem::replace(&mut holder, attempt), &key);
     }
+    let older_attempt = cluster.issue_attempt_id();
     // At 100 commits a second, the last of these would wait for 40 s.
     let request_ids = [(); 4_000].map(|()| {
         let attempt = cluster.issue_attempt_id();
         cluster.submit_prepare(attempt, create_conditional_put(&key, 1, 0))
     });
-    assert!(cluster.take_reply(request_ids[3_999]).is_some(), "known issue 665");
+    let replies = request_ids.map(|request_id| cluster.take_reply(request_id));
+    let refusal = Some(Err(GroupError::Overloaded(Overload::new(Limit::ItemQueue, Some(ROOT), 200, 200))));
+    assert!(replies[..200].iter().all(Option::is_none) && replies[200..].iter().all(|reply| *reply == refusal));
+
+    // An older transaction passes the queue, so it is served in time.
+    let request_id = cluster.submit_prepare(older_attempt, create_conditional_put(&key, 1, 0));
+    assert_eq!(cluster.take_reply(request_id), None);
+}
+
+#[test]
+fn test_one_stall_of_an_item_does_not_shorten_its_queue() {
+    let mut cluster = Cluster::new();
+    let key = create_key("bank", 1);
+    let mut holder = cluster.prepare_write(create_put(&key, 1));
+    for hold_ms in [1; 19].into_iter().chain([900]) {
+        let attempt = cluster.issue_attempt_id();
+        cluster.submit_prepare(attempt, create_conditional_put(&key, 1, 0));
+        cluster.advance_time(Duration::from_millis(hold_ms));
+        cluster.commit_key(std::mem::replace(&mut holder, attempt), &key);
+    }
+    for _ in 0..1_000 {
+        let attempt = cluster.issue_attempt_id();
+        let request_id = cluster.submit_prepare(attempt, create_conditional_put(&key, 1, 0));
+        assert_eq!(cluster.take_reply(request_id), None);
+    }
 }

@@ -2,14 +2,16 @@
 //!
 //! A node's queueing delay sizes every window of calls that loads it: its own, for all calls of its clients, and those
 //! that each gateway keeps for the groups that it leads. A request starts once each of its windows has a credit, and
-//! waits in their queues until then.
+//! waits in their queues until then. A contended item has a window too; see [`items`].
 //!
 //! Invariant: commits, releases and recoveries take credits and never wait for one. A gateway therefore starts new work
 //! only as fast as its old work ends, and nothing that holds an intent waits here.
 
+mod items;
 mod queue;
 mod window;
 
+pub(crate) use items::ItemWait;
 pub(crate) use queue::PendingRequest;
 
 use crate::FlowConfig;
@@ -19,6 +21,7 @@ use coppicedb_protocol::{
     ClientRequest, ClusterMap, GroupError, GroupId, GroupRequest, GroupResult, Limit, MonotonicTime, NodeState,
     Overload, get_encoded_bytes,
 };
+use items::ItemWindows;
 use queue::RequestQueue;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -118,6 +121,7 @@ pub(crate) struct FlowControl {
     /// All calls of this node.
     gateway: Flow,
     groups: FxHashMap<GroupId, Flow>,
+    pub items: ItemWindows,
     /// The groups whose queues are not empty, in the order in which they are served.
     blocked_group_ids: VecDeque<GroupId>,
     waiting_count: usize,
@@ -138,6 +142,7 @@ impl FlowControl {
             gateway: Flow::new(gateway_settings),
             decrease_count: 0,
             groups: FxHashMap::default(),
+            items: ItemWindows::default(),
             blocked_group_ids: VecDeque::new(),
             waiting_count: 0,
             waiting_bytes: 0,
@@ -149,6 +154,7 @@ impl FlowControl {
     pub fn apply_map(&mut self, map: &ClusterMap) {
         let gateway_count = map.nodes.values().filter(|node| node.state != NodeState::Removed).count();
         (self.gateway_settings, self.group_settings) = derive_settings(self.config, gateway_count.max(1));
+        self.items.set_gateway_count(gateway_count);
     }
 
     /// Decides about a request for `group_ids`. Only one that `has_waited` may overtake those that wait for the
@@ -174,7 +180,7 @@ impl FlowControl {
                 return Admission::Refused(pending, overload);
             }
             let is_open = flow.has_credit() && flow.queue.is_empty() && !flow.window.holds_new_requests(now);
-            if !(is_open || pending.granted_group_ids.contains(&group_id)) {
+            if !(is_open || pending.has_waited_for_item || pending.granted_group_ids.contains(&group_id)) {
                 blocked_group_id = Some(group_id);
             }
         }
@@ -185,6 +191,13 @@ impl FlowControl {
             if queue.is_empty() {
                 self.blocked_group_ids.push_back(group_id);
             }
+            queue
+        } else if let Some((group_id, queue)) = self.items.find_queue(&pending, now) {
+            if queue.get_size_bytes() >= free_bytes {
+                let overload = Overload::new(Limit::GroupMemory, Some(group_id), queue.get_size_bytes(), free_bytes);
+                return Admission::Refused(pending, overload);
+            }
+            pending.has_waited_for_item = true;
             queue
         } else {
             return Admission::Started(pending);
@@ -206,9 +219,9 @@ impl FlowControl {
         if self.waiting_count == 0 || !self.gateway.has_credit() {
             return None;
         }
-        // The requests in the queues of groups have passed the gateway's.
-        let pending =
-            self.pop_group_request(now).or_else(|| self.gateway.queue.pop_request(self.config.max_wait, now))?;
+        // The requests in the queues of items and groups have passed the gateway's.
+        let pending = self.items.pop_request(now).or_else(|| self.pop_group_request(now));
+        let pending = pending.or_else(|| self.gateway.queue.pop_request(self.config.max_wait, now))?;
         self.waiting_count -= 1;
         self.waiting_bytes -= pending.size_bytes;
         Some(pending)
@@ -242,7 +255,7 @@ impl FlowControl {
         now: MonotonicTime,
     ) -> Vec<(PendingRequest, Option<Overload>)> {
         let mut removed_requests = Vec::new();
-        if now < self.next_tick_at {
+        if !self.is_tick_due(now) {
             return removed_requests;
         }
         self.next_tick_at = now + TICK_INTERVAL;
@@ -271,7 +284,17 @@ impl FlowControl {
             scan_queue(queue, Some(*group_id));
             !queue.is_empty()
         });
+        for (pending, overload) in self.items.handle_tick(now) {
+            self.waiting_count -= 1;
+            self.waiting_bytes -= pending.size_bytes;
+            removed_requests.push((pending, Some(overload)));
+        }
         removed_requests
+    }
+
+    /// Returns whether the next [`Self::handle_tick`] adjusts the windows.
+    pub fn is_tick_due(&self, now: MonotonicTime) -> bool {
+        now >= self.next_tick_at
     }
 
     /// Returns when a waiting request can next start or time out without a reply.
@@ -284,7 +307,7 @@ impl FlowControl {
         }
         let flows = self.blocked_group_ids.iter().map(|group_id| &self.groups[group_id]);
         let pause_ends = flows.filter(|flow| flow.has_credit()).map(|flow| flow.window.get_pause_end());
-        pause_ends.chain([self.next_tick_at]).min()
+        pause_ends.chain(self.items.get_next_start()).chain([self.next_tick_at]).min()
     }
 
     /// Adjusts the window of a call that was sent at `sent_at` to the `queueing_delay` that its reply reports.
@@ -382,6 +405,7 @@ impl FlowControl {
         let payload_bytes = if request.is_client_write() { get_encoded_bytes(request) as u64 } else { 0 };
         let charge = Charge { payload_bytes, is_client_call: request.is_client_request(), group_id: None };
         self.gateway.add_charge(&charge);
+        self.items.add_call(request);
         charge
     }
 
@@ -395,7 +419,9 @@ impl FlowControl {
         }
     }
 
-    pub fn release_charge(&mut self, mut charge: Charge) {
+    /// `request` is that of [`Self::create_charge`].
+    pub fn release_charge(&mut self, mut charge: Charge, request: &GroupRequest) {
+        self.items.remove_call(request);
         self.move_charge(&mut charge, None);
         self.gateway.remove_charge(&charge);
     }

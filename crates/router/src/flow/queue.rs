@@ -15,6 +15,8 @@ pub(crate) struct PendingRequest {
     pub(super) arrived_at: MonotonicTime,
     /// The groups whose queues it has passed. A transaction would starve if it needed all of them to be empty at once.
     pub(super) granted_group_ids: SmallVec<[GroupId; 4]>,
+    /// It has been in the queue for an item, which follows those of its groups.
+    pub(super) has_waited_for_item: bool,
     /// The memory that is charged for it while it waits.
     pub(super) size_bytes: u64,
 }
@@ -28,6 +30,7 @@ impl PendingRequest {
             deferred_refusal: None,
             arrived_at: now,
             granted_group_ids: SmallVec::new(),
+            has_waited_for_item: false,
             size_bytes: 0,
         }
     }
