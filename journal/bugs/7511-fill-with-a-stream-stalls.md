@@ -1,4 +1,4 @@
-# Bug 511: a bulk fill of tables with a new stream stalls on 100 machines (open)
+# Bug 511: a bulk fill of tables with a new stream stalls on 100 machines
 
 **Found by** the run of [entry 1003](../decisions/1003-indexes-and-streams-on-many-machines.md) with `COPPICE_BENCH_STREAM=both-images`, once, on 100 one-core machines with `--memory 256MB`. The same fill without a stream took 137 s.
 The run was stopped after 11 minutes and not verified, so nothing is known about its data.
@@ -16,4 +16,7 @@ One machine was lost about six to ten minutes into the fill, after the stall had
 **It is inferred** that the new streams' first shards were in one group or a few, that the deliveries of 100 groups saturated their members, and that those groups then kept changing their leader, as in [bug 510](7510-leadership-returns-to-a-saturated-node.md),
 and so could not spread their shards. The placement of the shards was not recorded, and none of this was tested.
 
-**There is no test yet.** It would need some tens of nodes with capped links, which all deliver to a new stream at once.
+**Fix.** A new stream [is spread before it is loaded](7780-new-shards-flood-one-group.md), and its owners [grant the bytes that they take](7660-backfill-floods-one-node.md). The run on 100 machines has not been repeated.
+
+**Test.** In `test_bulk_load_of_all_nodes_does_not_flood_the_group_of_a_new_stream`, 24 nodes with capped links deliver to one group of a new stream at once. Without grants, that group applies at most 15% of what its link carries,
+and its clients' writes take about 3 s. That supports the inferred flood. The test does not show the elections of the original run.

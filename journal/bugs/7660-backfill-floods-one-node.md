@@ -1,11 +1,25 @@
-# A backfill floods one node
+# Bug 660: a backfill floods one node
 
-**Found by** the independent test of limits. This bug is open.
+**Found by** the independent test of limits.
 
-**Symptom.** On 24 nodes, adding an index took one node of release 0.2.0 to five times `--memory`. Under a memory limit its group crashed in a loop, since the queues are durable. [Spreading the index first](7581-index-stays-in-one-group.md) divides that load, and the run has not been repeated since.
+**Symptom.** On 24 nodes, adding an index took one node of release 0.2.0 to five times `--memory`. Under a memory limit its group crashed in a loop, since the queues are durable.
+On 96 machines, adding an index failed 2.2% of the main job's calls.
 
-**Cause, from reading.** Nothing limits the bytes in flight to one owner. Each queue sends 32 batches of 256 KB, flow control counts no bytes for them, and the owner keeps every request.
+**Cause.** Nothing limited the bytes in flight to one owner. Each queue sent 32 batches of 256 KB, the owner kept every request, and each refusal or timeout sent the whole payload again.
+Each waiting delivery also held a credit of its gateway's windows, so clients' requests waited behind it. [Spreading the index first](7581-index-stays-in-one-group.md) had only divided that load, and does nothing for an index with few keys.
 
-**No fix was tried.** The owner has to decide how much it takes, and a refused delivery has to back off.
+**Fix.** The receiver grants the bytes of deliveries from a window of its own, and no retry carries values without a grant. [Entry 1200](../decisions/1200-receivers-grant-deliveries.md) has the design and its alternatives.
+Deliveries take no credit. A backfill or a load queues at most 8 MiB in a group, where it queued 64 MiB for each index, and yields before a store sheds clients' writes.
 
-**Test.** `test_deliveries_in_flight_to_one_group_stay_within_the_memory_budget` is expected to fail.
+**Test.** In `crates/node/tests/cluster/deliveries.rs`, 24 nodes on links of 12.5 MB/s each keep 2 MB in flight to one group for 6 s, while a client writes another table of that group.
+
+| | Applied, of 75 MB that the link carries | Slowest write | Slowest small delivery to another feed |
+| --- | --- | --- | --- |
+| Without grants | 5-11 MB | 2.8-3.2 s | It timed out |
+| With grants | 65-67 MB | 0.3 s | 0.4 s |
+| Before the upgrade is finalized | 72 MB | 0.4 s | 1.9 s |
+
+`crates/router/tests/scripted/deliveries.rs` covers the allowance, the retries and the credits. Its first test replaces the expected failure of this bug, which counted every request as a full payload.
+The simulator varies the allowance, so that its small deliveries need grants too.
+
+**Cost.** A delivery beyond the allowance takes one more round trip. Reservations need format version 10.

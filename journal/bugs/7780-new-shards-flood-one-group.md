@@ -39,7 +39,7 @@ With the 16 MiB set to zero, so that every delivery waits, that run lagged by 1.
 
 ## Cost, and what remains
 
-A busy stream lags by the duration of the spread. If that exceeds 15 s, the one group is flooded as before, because nothing limits the deliveries in flight ([bug 660](7660-backfill-floods-one-node.md)).
+A busy stream lags by the duration of the spread. If that exceeds 15 s, the one group gets the whole stream, at the rate that it grants ([bug 660](7660-backfill-floods-one-node.md)).
 
 ## Wrong guesses
 

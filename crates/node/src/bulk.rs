@@ -23,6 +23,8 @@ use std::time::Duration;
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// A shard whose process sheds batch writes still admits them at this rate, so that no load stops for good.
 const MIN_BATCH_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// The minimum rate delays a step of a backfill or a load by at most this, whatever size a peer has named.
+const MAX_FILL_PAUSE: Duration = Duration::from_secs(2);
 /// The timers of an idle thread are late by up to this much.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
@@ -82,6 +84,26 @@ fn measure_response(response: &GroupResponse) -> (usize, usize) {
     }
 }
 
+/// The two writes by which a backfill or a load fills a feed.
+#[derive(Clone, Copy)]
+pub(crate) enum FillStep {
+    /// The owner of the items queues their entries.
+    Enqueue,
+    /// The owner of the entries stores them.
+    Delivery,
+}
+
+/// Returns whether `request` is a page of a backfill, or a load of a table with feeds.
+pub(crate) fn is_feed_fill(map: &ClusterMap, request: &GroupRequest) -> bool {
+    match request {
+        GroupRequest::Feed(request) => matches!(**request, FeedRequest::Backfill { .. }),
+        GroupRequest::Archive(request) if let ArchiveRequest::Load(items) = &**request => {
+            items.first().is_some_and(|(key, _)| map.feeds.is_captured_key(key))
+        }
+        _ => false,
+    }
+}
+
 /// A shard's use of its process's budget.
 pub(crate) struct ShardBudget {
     pub budget: Budget,
@@ -91,12 +113,46 @@ pub(crate) struct ShardBudget {
     next_report_at: MonotonicTime,
     /// When the minimum rate permits the next batch write.
     next_batch_write_at: MonotonicTime,
+    /// The same for each [`FillStep`].
+    next_fill_times: [MonotonicTime; 2],
 }
 
 impl ShardBudget {
     pub fn new(budget: Budget) -> Self {
-        let (observation, next_report_at, next_batch_write_at) = Default::default();
-        Self { budget, observation, backlogged_peer_ids: Vec::new(), next_report_at, next_batch_write_at }
+        let (observation, next_report_at, next_batch_write_at, next_fill_times) = Default::default();
+        Self {
+            budget,
+            observation,
+            backlogged_peer_ids: Vec::new(),
+            next_report_at,
+            next_batch_write_at,
+            next_fill_times,
+        }
+    }
+
+    fn has_backlogged_member(&self, member_ids: &[NodeId]) -> bool {
+        self.backlogged_peer_ids.iter().any(|node_id| member_ids.contains(node_id))
+    }
+
+    /// Returns whether a leader may execute `step` of a backfill or a load, with `size_bytes`. Each kind of step has the
+    /// minimum rate while the leader's own store `is_behind`, or that of one of its group's `member_ids`.
+    pub fn admit_fill_step(
+        &mut self,
+        step: FillStep,
+        size_bytes: u64,
+        member_ids: &[NodeId],
+        is_behind: bool,
+        now: MonotonicTime,
+    ) -> bool {
+        if is_behind || self.has_backlogged_member(member_ids) {
+            let next_step_at = &mut self.next_fill_times[step as usize];
+            if now < *next_step_at {
+                return false;
+            }
+            *next_step_at =
+                now + Duration::from_secs_f64(size_bytes as f64 / MIN_BATCH_BYTES_PER_SECOND).min(MAX_FILL_PAUSE);
+        }
+        true
     }
 
     /// Returns whether a leader may execute the batch write `request`. It must not if its own store or that of one of
@@ -109,8 +165,7 @@ impl ShardBudget {
         is_paused: bool,
         now: MonotonicTime,
     ) -> bool {
-        let has_backlogged_member = self.backlogged_peer_ids.iter().any(|node_id| member_ids.contains(node_id));
-        if has_backlogged_member && self.budget.is_foreground_active(now.into()) {
+        if self.has_backlogged_member(member_ids) && self.budget.is_foreground_active(now.into()) {
             return false;
         }
         if is_paused || self.budget.should_shed_writes(now.into()) {

@@ -113,6 +113,7 @@ impl Node {
                     group_id,
                     is_cleanup: request.is_cleanup(),
                     bulk_step: classify_request(&request),
+                    delivery_charge: None,
                 };
                 let incoming = IncomingRequest { requester, request, deadline, term_confirmation };
                 self.slowness.meter.count_group_request();
@@ -120,7 +121,14 @@ impl Node {
             }
             Message::ReadFromFollower { gateway_id, term_confirmation, read, .. } => {
                 let ForwardedRead { try_id, group_id, timeout, request } = read;
-                let requester = Requester { node_id: gateway_id, try_id, group_id, is_cleanup: false, bulk_step: None };
+                let requester = Requester {
+                    node_id: gateway_id,
+                    try_id,
+                    group_id,
+                    is_cleanup: false,
+                    bulk_step: None,
+                    delivery_charge: None,
+                };
                 let incoming = IncomingRequest { requester, request, deadline: self.now + timeout, term_confirmation };
                 self.slowness.meter.count_group_request();
                 self.run_groups(|groups, context| groups.handle_request(context, group_id, incoming));

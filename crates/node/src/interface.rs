@@ -153,6 +153,8 @@ pub struct NodeMetrics {
     pub route_count: usize,
     /// Requests to groups that await a reply or a retry.
     pub call_count: usize,
+    /// The deliveries to feeds that the node has granted or received, and not answered.
+    pub delivery_bytes: u64,
     /// Groups that the node leads.
     pub led_group_count: usize,
     /// Groups with a replica on the node that have had no leader, or committed nothing, for 10 s.

@@ -99,12 +99,13 @@ impl Node {
         unix_time: Duration,
         seed: u64,
     ) -> Result<Self, NodeError> {
-        let NodeConfig { peer_address, api_url, machine, zone, mut replica, mut router, .. } = config;
+        let NodeConfig { peer_address, api_url, machine, zone, mut partition, mut replica, mut router, .. } = config;
         replica.log_memory_bytes = replica.log_memory_bytes.min((config.memory_bytes / 8) as usize);
         // Such a write is also in its entry, the log's buffer and the queues to both followers.
         replica.max_total_uncommitted_bytes =
             replica.max_total_uncommitted_bytes.min((config.memory_bytes / 16) as usize);
         router.flow.max_memory_bytes = router.flow.max_memory_bytes.min(config.memory_bytes / 8);
+        partition.max_fill_backlog_bytes = partition.max_fill_backlog_bytes.min(config.memory_bytes / 64);
 
         let budget = config.budget.unwrap_or_default();
         replica.budget = budget.clone();
@@ -142,9 +143,9 @@ impl Node {
             map: Arc::default(),
             agent: Agent::new(agent_config, agent_record, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
             host,
-            groups: LedGroups::new(config.partition, config.planner, config.memory_bytes / 4, rng.fork()),
+            groups: LedGroups::new(partition, config.planner, config.memory_bytes / 4, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
-            peers: Peers::new(id, rng.u64(..), config.batching, budget, rollbacks),
+            peers: Peers::new(id, rng.u64(..), config.batching, budget, rollbacks, config.memory_bytes),
             slowness,
             stalls: StallMonitor::default(),
             expiry: PermitRenewal::default(),
@@ -338,6 +339,7 @@ impl Node {
             self.router.get_next_deadline(),
             self.recreated_tables.get_next_deadline(),
             self.held_responses.get_next_deadline(),
+            self.peers.delivery_window.get_next_deadline(),
             self.next_sync_at,
         ]
         .into_iter()
@@ -392,6 +394,7 @@ impl Node {
             relayed_peer_count: self.peers.network.count_detours(),
             route_count: self.router.get_routes().get_route_count(),
             call_count: self.router.get_call_count(),
+            delivery_bytes: self.peers.delivery_window.get_held_bytes(),
             led_group_count: self.groups.get_group_count(),
             degradation: self.slowness.get_degradation(),
             degradation_count: self.slowness.get_degradation_count(),
@@ -418,8 +421,12 @@ impl Node {
         let now = self.now;
         let map = &*self.map;
         let queueing_delay = self.peers.queueing_delay.get_delay();
+        let format_version = self.get_active_format_version();
         let transport = &mut RouterTransport { peers: &mut self.peers, host: &self.host, agent: &self.agent, now };
-        action(&mut self.router, &mut RouterContext { now, queueing_delay, map, clock: &mut self.clock, transport });
+        action(
+            &mut self.router,
+            &mut RouterContext { now, queueing_delay, format_version, map, clock: &mut self.clock, transport },
+        );
     }
 
     pub(crate) fn run_groups(&mut self, action: impl FnOnce(&mut LedGroups, &mut GroupContext<'_>)) {
@@ -507,6 +514,7 @@ impl Node {
             self.run_groups(|groups, context| {
                 groups.handle_events(context);
                 groups.resume_queued_requests(context);
+                context.answer_reservations();
             });
             let mut has_worked = false;
             self.preload_state(self.peers.loopback.iter());

@@ -1,6 +1,7 @@
 //! Sends the messages of a node's components, to a peer through the network or to the node itself.
 
 use crate::bulk::ShardBudget;
+use crate::groups::DeliveryWindow;
 use crate::message::{ForwardedRead, Message, Reply};
 use crate::queueing_delay::QueueingDelayMeter;
 use crate::rollbacks::RollbackDetector;
@@ -25,6 +26,7 @@ pub(crate) struct Peers {
     pub network: Network,
     pub queueing_delay: QueueingDelayMeter,
     pub budget: ShardBudget,
+    pub delivery_window: DeliveryWindow,
     pub rollbacks: RollbackDetector,
 }
 
@@ -35,12 +37,14 @@ impl Peers {
         batching: BatchingConfig,
         budget: Budget,
         rollbacks: RollbackDetector,
+        memory_bytes: u64,
     ) -> Self {
         Self {
             node_id,
             loopback: VecDeque::new(),
             queueing_delay: QueueingDelayMeter::default(),
             budget: ShardBudget::new(budget),
+            delivery_window: DeliveryWindow::new(memory_bytes),
             rollbacks,
             network: Network::new(node_id, incarnation, batching),
         }

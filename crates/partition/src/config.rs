@@ -74,6 +74,9 @@ pub struct PartitionConfig {
     pub max_change_log_bytes: u64,
     /// The size of a feed's queue above which the group refuses the writes and prepares of its table.
     pub max_feed_queue_bytes: u64,
+    /// A backfill or a load queues only this much ahead of its receivers, over all feeds that it fills. A longer queue
+    /// would add no rate, and its records would reach the disk.
+    pub max_fill_backlog_bytes: u64,
     /// The least time for which a tombstone stays after its feed's `delivered` watermark has passed it.
     pub tombstone_delay: Duration,
 }
@@ -98,6 +101,7 @@ impl Default for PartitionConfig {
             turn_limit: TurnLimit { min_node_count: 65, max_request_count: 512 },
             max_change_log_bytes: 1 << 30,
             max_feed_queue_bytes: 256 << 20,
+            max_fill_backlog_bytes: 8 << 20,
             tombstone_delay: Duration::from_secs(10),
         }
     }

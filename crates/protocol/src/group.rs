@@ -273,6 +273,11 @@ impl GroupRequest {
         )
     }
 
+    /// See [`crate::FeedRequest::measure_delivery`].
+    pub fn measure_delivery(&self) -> Option<(TableId, u64)> {
+        if let Self::Feed(request) = self { request.measure_delivery() } else { None }
+    }
+
     /// Returns the keys of the items that a read, a write or a prepare looks up.
     pub fn iterate_item_keys(&self) -> impl Iterator<Item = &Key> {
         let (keys, writes): (&[Key], &[ItemWrite]) = match self {

@@ -225,6 +225,15 @@ pub struct ClusterMap {
 }
 
 impl ClusterMap {
+    /// Returns whether a backfill, a restore or an import is filling the feed `feed_id`.
+    pub fn is_feed_loading(&self, feed_id: TableId) -> bool {
+        self.feeds.get_feed(feed_id).is_some_and(|feed| {
+            let table = self.tables.get(&feed.definition.table_id);
+            !feed.unfilled_ranges.is_empty()
+                || table.is_some_and(|table| table.get_state() == crate::TableState::Loading)
+        })
+    }
+
     /// Returns whether an operator has removed `node_id`. It is false for a node that the map lacks.
     pub fn is_node_removed(&self, node_id: NodeId) -> bool {
         self.nodes.get(&node_id).is_some_and(|node| node.state == NodeState::Removed)

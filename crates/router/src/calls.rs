@@ -7,6 +7,7 @@
 //! executed is retried until its deadline, so its outcome is reported as unknown only when no try can still be applied.
 
 use crate::addressing::{Resolver, Target, split_request};
+use crate::deliveries::{DeliveryAllowances, DeliveryTry};
 use crate::flow::{Charge, FlowControl, ItemWait};
 use crate::leaders::Leaders;
 use crate::outages::Outages;
@@ -18,8 +19,8 @@ use crate::slow_calls::{MIN_SLOW_DURATION, SlowCall, SlowCalls, find_table};
 use crate::{Delivery, RouteCache, RouterConfig, RouterContext, TryId};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, Limit, MAX_CLEANUP_DELAY, MonotonicTime, NodeId,
-    ReadMode, Route,
+    FeedRequest, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, Limit, MAX_CLEANUP_DELAY,
+    MonotonicTime, NodeId, ReadMode, Route,
 };
 use slab::Slab;
 use smallvec::SmallVec;
@@ -92,6 +93,8 @@ struct Try {
     is_executable: bool,
     /// It counts in the [`RecoveryQueue`].
     is_recovery: bool,
+    /// What it has sent, if the call is a delivery to a feed.
+    delivery_try: Option<DeliveryTry>,
 }
 
 /// The state that the parts of a split call inherit.
@@ -123,6 +126,8 @@ struct Call {
     /// A try with a higher sequence and the index of this call is one of its own.
     previous_sequence: u64,
     current_try: Option<Try>,
+    /// The node that has granted the next try of a delivery.
+    granting_node_id: Option<NodeId>,
 }
 
 pub(crate) struct Calls {
@@ -143,6 +148,7 @@ pub(crate) struct Calls {
     calls: Slab<Call>,
     ready_indices: VecDeque<usize>,
     recovery_queue: RecoveryQueue,
+    delivery_allowances: DeliveryAllowances,
     delayed_indices: BinaryHeap<Reverse<(MonotonicTime, usize)>>,
     checks: VecDeque<(MonotonicTime, TryId)>,
     last_sequence: u64,
@@ -170,6 +176,7 @@ impl Calls {
             calls: Slab::new(),
             ready_indices: VecDeque::new(),
             recovery_queue: RecoveryQueue::default(),
+            delivery_allowances: DeliveryAllowances::new(config.max_unreserved_delivery_bytes),
             delayed_indices: BinaryHeap::new(),
             checks: VecDeque::new(),
             last_sequence: rng.u64(..1 << 63),
@@ -342,6 +349,10 @@ impl Calls {
             self.outages.observe_answer(group_id);
         }
         match result {
+            Ok(_) if current_try.delivery_try == Some(DeliveryTry::Reservation) => {
+                self.calls[index].granting_node_id = Some(node_id);
+                self.ready_indices.push_back(index);
+            }
             Ok(response) => self.complete_call(index, Ok(response)),
             Err(GroupError::Redirect(routes)) => self.handle_redirect(context, index, group_id, routes),
             Err(error) => self.handle_error(context, index, current_try, error),
@@ -438,7 +449,15 @@ impl Calls {
 
     fn insert_call(&mut self, request: GroupRequest, progress: Progress) -> usize {
         let charge = self.flow.create_charge(&request);
-        self.calls.insert(Call { request, progress, charge, previous_sequence: self.last_sequence, current_try: None })
+        let previous_sequence = self.last_sequence;
+        self.calls.insert(Call {
+            request,
+            progress,
+            charge,
+            previous_sequence,
+            current_try: None,
+            granting_node_id: None,
+        })
     }
 
     fn find_try(&self, try_id: TryId) -> Option<Try> {
@@ -479,9 +498,20 @@ impl Calls {
         let Some(node_id) = self.leaders.choose_node(context, group_id) else {
             return self.delay_call(context, index, no_leader);
         };
+        let (mut delivery_try, mut reservation) = (None, None);
+        if let Some((feed_id, size_bytes)) = call.request.measure_delivery() {
+            let granted_try = (call.granting_node_id.take() == Some(node_id)).then_some(DeliveryTry::Granted);
+            delivery_try =
+                granted_try.or_else(|| self.delivery_allowances.start_try(context, node_id, size_bytes, is_first_try));
+            if delivery_try.is_none() {
+                return self.delay_call(context, index, GroupError::NotReady);
+            }
+            reservation = (delivery_try == Some(DeliveryTry::Reservation))
+                .then(|| GroupRequest::Feed(Box::new(FeedRequest::ReserveDelivery { feed_id, size_bytes })));
+        }
         self.last_sequence += 1;
         let try_id = TryId { call_index: index, sequence: self.last_sequence };
-        let Call { ref request, progress: Progress { deadline, .. }, .. } = *call;
+        let (request, deadline) = (reservation.as_ref().unwrap_or(&call.request), call.progress.deadline);
         let needs_confirmation =
             matches!(request, GroupRequest::Read { mode: ReadMode::Complete, .. } | GroupRequest::Validate { .. });
         let follower_id = (is_first_try && needs_confirmation)
@@ -496,6 +526,7 @@ impl Calls {
             None => context.transport.send_request(node_id, try_id, group_id, request, deadline),
         };
         if delivery == Delivery::Unaddressable {
+            delivery_try.inspect(|&delivery_try| self.delivery_allowances.end_try(node_id, delivery_try));
             self.leaders.reject_node(context, group_id, node_id);
             return self.delay_call(context, index, no_leader);
         }
@@ -509,6 +540,7 @@ impl Calls {
             sent_at: context.now,
             is_executable,
             is_recovery,
+            delivery_try,
         });
         if is_recovery {
             self.recovery_queue.add_try(group_id);
@@ -570,8 +602,12 @@ impl Calls {
     }
 
     fn end_try(&mut self, index: usize) {
-        if let Some(Try { group_id, is_recovery: true, .. }) = self.calls[index].current_try.take() {
-            self.recovery_queue.remove_try(group_id);
+        match self.calls[index].current_try.take() {
+            Some(Try { group_id, is_recovery: true, .. }) => self.recovery_queue.remove_try(group_id),
+            Some(Try { node_id, delivery_try: Some(delivery_try), .. }) => {
+                self.delivery_allowances.end_try(node_id, delivery_try);
+            }
+            _ => {}
         }
     }
 
@@ -614,6 +650,9 @@ impl Calls {
                 self.complete_call(index, Err(error));
             }
             GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull | GroupError::ItemLost => {
+                if failed_try.delivery_try.is_some() {
+                    self.delivery_allowances.observe_refusal(node_id, context.now);
+                }
                 progress.refusal_count += 1;
                 progress.delay_count = progress.delay_count.max(3);
                 let max_count = if is_shed_batch_item(request, &error) { 2 } else { MAX_REFUSAL_COUNT };

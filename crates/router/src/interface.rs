@@ -15,6 +15,9 @@ pub struct RouterConfig {
     pub flow: FlowConfig,
     /// A try without a reply is abandoned after this time, even if no other leader is known.
     pub try_timeout: Duration,
+    /// All nodes together deliver this much to the feeds of one node without a reservation. A receiver refuses more than
+    /// twice the default.
+    pub max_unreserved_delivery_bytes: u64,
     /// The interval between route requests to a peer that has changes.
     pub gossip_interval: Duration,
     /// Stops this node from fetching routes, so that only redirects update its cache. It exists to measure stale
@@ -28,6 +31,7 @@ impl Default for RouterConfig {
         Self {
             flow: FlowConfig::default(),
             try_timeout: Duration::from_millis(2_500),
+            max_unreserved_delivery_bytes: coppicedb_protocol::MAX_UNRESERVED_DELIVERY_BYTES,
             gossip_interval: Duration::from_millis(200),
             is_gossip_frozen: false,
         }
@@ -68,6 +72,13 @@ pub struct TryId {
     pub(crate) call_index: usize,
     #[serde(with = "postcard::fixint::le")]
     pub(crate) sequence: u64,
+}
+
+impl TryId {
+    /// Returns what all tries of one call have in common. A later call can have the same index.
+    pub fn get_call_index(self) -> usize {
+        self.call_index
+    }
 }
 
 /// A position in the change log of one process's route cache. The default precedes every change.
@@ -177,6 +188,8 @@ pub struct RouterContext<'a> {
     pub now: MonotonicTime,
     /// How long the inputs of this node wait for a turn.
     pub queueing_delay: Duration,
+    /// The format version that the node may write.
+    pub format_version: u32,
     pub map: &'a ClusterMap,
     pub clock: &'a mut HybridClock,
     pub transport: &'a mut dyn Transport,

@@ -9,6 +9,7 @@ mod attempt_checks;
 mod calls;
 mod cancellation;
 mod coordinator;
+mod deliveries;
 mod flow;
 mod gossip;
 mod interface;

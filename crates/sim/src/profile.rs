@@ -118,6 +118,7 @@ impl Profile {
             replica: generate_replica_config(rng),
             router: RouterConfig {
                 flow: generate_flow_config(rng, has_small_queues),
+                max_unreserved_delivery_bytes: choose_magnitude(&mut rng.clone(), 100.0..2e6) as u64,
                 gossip_interval: choose_duration(rng, 50.0..5e3),
                 is_gossip_frozen: rng.u8(..8) == 0,
                 ..RouterConfig::default()
@@ -212,6 +213,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         },
         max_change_log_bytes: if has_small_queues { 20_000 } else { defaults.max_change_log_bytes },
         max_feed_queue_bytes: if has_small_queues { 5_000 } else { defaults.max_feed_queue_bytes },
+        max_fill_backlog_bytes: choose_magnitude(&mut rng.clone(), 20e3..8e6) as u64,
         tombstone_delay: choose_duration(&mut rng.clone(), 10.0..1e3),
     }
 }

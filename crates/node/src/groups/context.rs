@@ -1,12 +1,14 @@
 //! What a leader uses of its node, and the node's rules for refusing a request and for sending a reply.
 
+use super::delivery_window::{DeliveryCharge, DeliveryWindow, Destination};
+use crate::bulk::{FillStep, ShardBudget, is_feed_fill};
 use crate::message::{Message, Reply};
 use crate::peers::Peers;
 use coppicedb_budget::Step;
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit, MAX_CLEANUP_DELAY,
-    MonotonicTime, NodeId, Overload,
+    ClusterMap, FeedResponse, GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, HybridClock, Limit,
+    MAX_CLEANUP_DELAY, MonotonicTime, NodeId, Overload,
 };
 use coppicedb_replica::{BarrierToken, ReplicaHost};
 use coppicedb_router::{RouteCache, TryId};
@@ -17,6 +19,8 @@ const MAX_ADDED_ROUTE_COUNT: usize = 128;
 /// A reply with more item bytes is withheld while its requester is backlogged. Gateways limit only their requests'
 /// size.
 const LARGE_REPLY_BYTES: usize = 8 << 10;
+/// About what a page of a backfill, or a chunk of a load, adds to a queue.
+const FILL_STEP_BYTES: u64 = 256 << 10;
 
 /// Where the reply to a request goes.
 #[derive(Clone, Copy)]
@@ -28,6 +32,8 @@ pub(crate) struct Requester {
     pub is_cleanup: bool,
     /// See [`crate::bulk::classify_request`].
     pub bulk_step: Option<Step>,
+    /// The reply releases it.
+    pub delivery_charge: Option<DeliveryCharge>,
 }
 
 /// The parts of the node that leaders use.
@@ -40,8 +46,70 @@ pub(crate) struct GroupContext<'a> {
     pub now: MonotonicTime,
 }
 
+/// Decides whether the stores of a group can take the writes that fill feeds.
+struct WriteAdmission<'a> {
+    host: &'a ReplicaHost,
+    map: &'a ClusterMap,
+    budget: &'a mut ShardBudget,
+    now: MonotonicTime,
+}
+
+impl WriteAdmission<'_> {
+    /// A backfill or a load yields before a store of the group reaches the backlog at which clients' writes are shed.
+    fn admit_fill_step(&mut self, step: FillStep, group_id: GroupId, size_bytes: u64) -> bool {
+        let storage = self.host.get_storage();
+        let member_ids = self.map.groups.get(&group_id).map_or(&[][..], |group| &group.members);
+        let is_behind =
+            storage.is_near_write_backlog() || storage.is_log_busy() || self.host.should_pause_bulk_writes(group_id);
+        self.budget.admit_fill_step(step, size_bytes, member_ids, is_behind, self.now)
+    }
+
+    fn admit_delivery(&mut self, (feed_id, group_id): Destination, size_bytes: u64) -> bool {
+        let is_saturated = self.host.lacks_space(group_id)
+            || self.host.is_backlogged(group_id)
+            || self.host.get_storage().get_health().is_backlogged;
+        !is_saturated
+            && (!self.map.is_feed_loading(feed_id) || self.admit_fill_step(FillStep::Delivery, group_id, size_bytes))
+    }
+}
+
 impl GroupContext<'_> {
+    fn split_admission(&mut self) -> (&mut DeliveryWindow, WriteAdmission<'_>) {
+        let Peers { delivery_window, budget, .. } = self.peers;
+        (delivery_window, WriteAdmission { host: self.host, map: self.map, budget, now: self.now })
+    }
+
+    /// Charges `request` to the window of deliveries, if it is one.
+    pub(super) fn admit_delivery(
+        &mut self,
+        requester: &mut Requester,
+        request: &GroupRequest,
+    ) -> Result<(), GroupError> {
+        let Some((feed_id, size_bytes)) = request.measure_delivery() else { return Ok(()) };
+        let (delivery_window, mut admission) = self.split_admission();
+        let can_write = || admission.admit_delivery((feed_id, requester.group_id), size_bytes);
+        requester.delivery_charge = Some(delivery_window.admit_delivery(requester, feed_id, size_bytes, can_write)?);
+        Ok(())
+    }
+
+    /// Grants the reservations of deliveries for which there is room, and refuses those that have timed out.
+    pub fn answer_reservations(&mut self) {
+        for (requester, error) in self.peers.delivery_window.remove_expired(self.now) {
+            self.send_reply(requester, Err(error));
+        }
+        loop {
+            let now = self.now;
+            let (delivery_window, mut admission) = self.split_admission();
+            let can_write = |destination, size_bytes| admission.admit_delivery(destination, size_bytes);
+            let Some(requester) = delivery_window.grant_reservation(now, can_write) else { return };
+            self.send_reply(requester, Ok(GroupResponse::Feed(Box::new(FeedResponse::Done))));
+        }
+    }
+
     pub fn send_reply(&mut self, requester: Requester, mut result: GroupResult) {
+        if let Some(charge) = requester.delivery_charge {
+            self.peers.delivery_window.finish_delivery(charge, self.now);
+        }
         if let Err(GroupError::Redirect(routes)) = &mut result {
             self.routes.add_newer_routes(routes, MAX_ADDED_ROUTE_COUNT);
         } else if result.as_ref().is_ok_and(|response| response.count_item_bytes() > LARGE_REPLY_BYTES)
@@ -74,7 +142,7 @@ impl GroupContext<'_> {
         false
     }
 
-    /// Returns why `request` must not be executed. Only client writes are shed: commits, releases and recovery free
+    /// Returns why `request` must not be executed. Only client writes and the fills of feeds are shed: commits, releases and recovery free
     /// resources, so they proceed until `deadline`.
     pub(super) fn find_refusal(
         &mut self,
@@ -86,7 +154,9 @@ impl GroupContext<'_> {
             return Some(GroupError::Expired);
         }
         if !request.is_client_write() {
-            return None;
+            let must_yield = is_feed_fill(self.map, request)
+                && !self.split_admission().1.admit_fill_step(FillStep::Enqueue, group_id, FILL_STEP_BYTES);
+            return must_yield.then(|| GroupError::Overloaded(Overload::from_backlog(Limit::StorageBacklog, group_id)));
         }
         // A backup frees the change logs, and a failed job its tables, only while it can save its state. A full disk also
         // causes a backlog, which lasts until then.

@@ -6,10 +6,12 @@
 mod barriers;
 mod context;
 mod deferred_requests;
+mod delivery_window;
 mod executor;
 mod returned_items;
 
 pub(crate) use context::{GroupContext, Requester};
+pub(crate) use delivery_window::DeliveryWindow;
 pub(crate) use executor::LeadershipId;
 
 use coppicedb_controller::{Controller, PlannerConfig};
@@ -17,8 +19,8 @@ use coppicedb_partition::{
     ExpiryPermit, LoadProgress, PartitionConfig, PartitionLeader, PartitionLoader, RecordIndexSize,
 };
 use coppicedb_protocol::{
-    AttemptId, ClusterMap, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult, GroupStore,
-    LeaderContext, LeaderOutput, Limit, MAX_LEADER_WAIT, MonotonicTime, Overload, PartitionCounters, Term,
+    AttemptId, ClusterMap, FeedRequest, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult,
+    GroupStore, LeaderContext, LeaderOutput, Limit, MAX_LEADER_WAIT, MonotonicTime, Overload, PartitionCounters, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use deferred_requests::DeferredRequests;
@@ -153,7 +155,10 @@ impl LedGroups {
         self.queued_requests.values().map(|(expires_at, _)| *expires_at).fold(self.next_tick, MonotonicTime::min)
     }
 
-    pub fn handle_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, incoming: IncomingRequest) {
+    pub fn handle_request(&mut self, context: &mut GroupContext<'_>, group_id: GroupId, mut incoming: IncomingRequest) {
+        if let Err(error) = context.admit_delivery(&mut incoming.requester, &incoming.request) {
+            return context.send_reply(incoming.requester, Err(error));
+        }
         match self.deferred_requests.admit_request(context.map, group_id, incoming, context.now) {
             Some(incoming) => self.dispatch_request(context, group_id, incoming),
             None => self.executor.counters.deferred_request_count += 1,
@@ -290,6 +295,15 @@ impl LedGroups {
         }
         if let Some(error) = context.find_refusal(group_id, &request, deadline) {
             return context.send_reply(requester, Err(error));
+        }
+        if let GroupRequest::Feed(request) = &request
+            && let FeedRequest::ReserveDelivery { feed_id, size_bytes } = **request
+        {
+            let window = &mut context.peers.delivery_window;
+            if let Err(error) = window.push_reservation(requester, feed_id, size_bytes, deadline, context.now) {
+                context.send_reply(requester, Err(error));
+            }
+            return;
         }
         if self.executor.returned_items.must_refuse(&request) {
             let overload = Overload::from_backlog(Limit::ReplyBacklog, group_id);

@@ -8,6 +8,7 @@ mod calls;
 mod canceled_tokens;
 mod control_plane;
 mod degraded_nodes;
+mod deliveries;
 mod detours;
 mod early_inputs;
 mod expiry;

@@ -194,6 +194,13 @@ impl Group {
         self.feeds.find_backlog(map, key, self.config.max_feed_queue_bytes / BULK_SHARE_DIVISOR).is_some()
     }
 
+    /// Returns whether a backfill or a load of `key` must wait, also for the receivers of its earlier entries.
+    pub(crate) fn is_fill_throttled(&mut self, map: &ClusterMap, key: &[u8]) -> bool {
+        let feeds = map.feeds.iterate_table_feeds(TableId::from_key(key)).filter(|feed| map.is_feed_loading(feed.id));
+        let sizes = feeds.filter_map(|feed| Some(self.feeds.find_queue(feed.id)?.get_size_bytes()));
+        sizes.sum::<u64>() > self.config.max_fill_backlog_bytes || self.is_bulk_load_throttled(map, key)
+    }
+
     /// Records that `ledger_key` has been committed with the commit timestamp `timestamp`.
     pub(crate) fn log_committed_token(
         &mut self,

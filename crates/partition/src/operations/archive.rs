@@ -192,7 +192,7 @@ impl<'a> Archiver<'a> {
         }
         if context.is_storage_saturated
             || self.group.change_log.is_backlogged()
-            || self.group.is_bulk_load_throttled(context.map, &items[0].0)
+            || self.group.is_fill_throttled(context.map, &items[0].0)
         {
             return Err(RETRY_LATER);
         }

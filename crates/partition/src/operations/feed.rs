@@ -88,6 +88,7 @@ impl<'a> FeedExecutor<'a> {
                 FeedResponse::Done
             }
             FeedRequest::Apply(values) => self.apply_values(context, values)?,
+            FeedRequest::ReserveDelivery { .. } => unreachable!("the node answers a reservation"),
             FeedRequest::Backfill { feed_id, range } => self.backfill_page(context, *feed_id, range)?,
             FeedRequest::Mark { rank, previous_sequence, watermarks } => {
                 feeds.record_mark(context.now, *rank, watermarks);
@@ -201,7 +202,7 @@ impl<'a> FeedExecutor<'a> {
             feed.filter(|feed| feed.start.sequence.is_some() && matches!(feed.definition.schema, FeedSchema::Index(_)));
         let feed = feed.ok_or(BlockReason::Refusal(GroupError::NotReady))?;
         self.group.check_ownership(context, [&range.start], Purpose::Access)?;
-        if context.is_storage_saturated || self.group.is_bulk_load_throttled(map, &range.start) {
+        if context.is_storage_saturated || self.group.is_fill_throttled(map, &range.start) {
             return Err(RETRY_LATER);
         }
         let (next_key, items) = self.group.read_stored_page(context, range)?;

@@ -5,6 +5,11 @@ use coppicedb_model::{Key, KeyRange, TableId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// All senders together have at most this much in flight to one node without a [`FeedRequest::ReserveDelivery`].
+pub const MAX_UNRESERVED_DELIVERY_BYTES: u64 = 2 << 20;
+/// The memory of a delivered value beside its key and its payload.
+const VALUE_OVERHEAD_BYTES: usize = 128;
+
 /// How far a feed is complete. A stale value is safe, and a reader must get the value before it reads the feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermarks {
@@ -112,9 +117,25 @@ pub enum FeedRequest {
     /// Is refused until the leader's map has `map_version`. No later owner of the keys in the answer then uses the feeds
     /// of an earlier map. Since format version 10. Answered by `OwnedRanges`.
     ConfirmFeeds { range: KeyRange, map_version: u64 },
+    /// Waits until the leader's node has room for an `Apply` of the same call, with the [given size](Self::measure_delivery).
+    /// Since format version 10. Answered by `Done`.
+    ReserveDelivery { feed_id: TableId, size_bytes: u64 },
 }
 
 impl FeedRequest {
+    /// Returns the feed of an `Apply`, and the memory that its values take.
+    pub fn measure_delivery(&self) -> Option<(TableId, u64)> {
+        let Self::Apply(values) = self else { return None };
+        let sizes = values.iter().map(|(key, value)| key.len() + value.payload.as_ref().map_or(0, |bytes| bytes.len()));
+        let size_bytes = sizes.sum::<usize>() + values.len() * VALUE_OVERHEAD_BYTES;
+        Some((TableId::from_key(&values.first()?.0), size_bytes as u64))
+    }
+
+    /// Returns whether the request fills or empties a queue. The receivers of the deliveries set the pace of those.
+    pub fn is_queue_traffic(&self) -> bool {
+        matches!(self, Self::Backfill { .. } | Self::ReadQueue { .. } | Self::Apply(_) | Self::AcknowledgeQueue { .. })
+    }
+
     /// Returns the key whose owner executes the request, unless it addresses a group.
     pub fn get_key(&self) -> Option<&Key> {
         match self {

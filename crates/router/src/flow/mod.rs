@@ -97,6 +97,9 @@ impl Flow {
 pub(crate) struct Charge {
     payload_bytes: u64,
     is_client_call: bool,
+    /// The call [fills or empties a feed's queue](coppicedb_protocol::FeedRequest::is_queue_traffic). It can wait long for
+    /// its receiver, so it holds nothing that clients need.
+    is_exempt: bool,
     /// `None` while the call waits for its first try or for the map.
     group_id: Option<GroupId>,
 }
@@ -403,8 +406,11 @@ impl FlowControl {
 
     pub fn create_charge(&mut self, request: &GroupRequest) -> Charge {
         let payload_bytes = if request.is_client_write() { get_encoded_bytes(request) as u64 } else { 0 };
-        let charge = Charge { payload_bytes, is_client_call: request.is_client_request(), group_id: None };
-        self.gateway.add_charge(&charge);
+        let is_exempt = matches!(request, GroupRequest::Feed(request) if request.is_queue_traffic());
+        let charge = Charge { payload_bytes, is_client_call: request.is_client_request(), is_exempt, group_id: None };
+        if !is_exempt {
+            self.gateway.add_charge(&charge);
+        }
         self.items.add_call(request);
         charge
     }
@@ -413,7 +419,7 @@ impl FlowControl {
         if let Some(flow) = charge.group_id.and_then(|group_id| self.groups.get_mut(&group_id)) {
             flow.remove_charge(charge);
         }
-        charge.group_id = group_id;
+        charge.group_id = group_id.filter(|_| !charge.is_exempt);
         if let Some(group_id) = charge.group_id {
             self.groups.entry(group_id).or_insert_with(|| Flow::new(self.group_settings)).add_charge(charge);
         }
@@ -423,7 +429,9 @@ impl FlowControl {
     pub fn release_charge(&mut self, mut charge: Charge, request: &GroupRequest) {
         self.items.remove_call(request);
         self.move_charge(&mut charge, None);
-        self.gateway.remove_charge(&charge);
+        if !charge.is_exempt {
+            self.gateway.remove_charge(&charge);
+        }
     }
 }
 

@@ -160,6 +160,7 @@ pub struct Fixture {
     pub gateway_delay: Duration,
     /// The queueing delay that replies report.
     pub leader_delay: Duration,
+    pub format_version: u32,
     clock: HybridClock,
 }
 
@@ -185,6 +186,7 @@ impl Fixture {
             now,
             gateway_delay: Duration::ZERO,
             leader_delay: Duration::ZERO,
+            format_version: 10,
             clock,
         }
     }
@@ -193,6 +195,7 @@ impl Fixture {
         let mut context = RouterContext {
             now: self.now,
             queueing_delay: self.gateway_delay,
+            format_version: self.format_version,
             map: &self.map,
             clock: &mut self.clock,
             transport: &mut self.transport,

@@ -440,20 +440,3 @@ fn test_recovery_does_not_wait_behind_requests() {
     assert_eq!(fixture.router.get_waiting_count(), 10);
     assert!(matches!(fixture.transport.requests.last().unwrap().request, GroupRequest::Decide { .. }));
 }
-
-#[test]
-#[should_panic(expected = "known issue 660")]
-fn test_deliveries_in_flight_to_one_group_stay_within_the_memory_budget() {
-    const VALUE_BYTES: usize = 256 << 10;
-    let max_memory_bytes = 8 << 20;
-    let mut fixture = create_fixture_with_config(FlowConfig { max_memory_bytes, ..FlowConfig::default() });
-    let value = FeedValue { version: Timestamp(1), payload: Some(vec![0; VALUE_BYTES].into()) };
-    for token in 0..100 {
-        let request = GroupRequest::Feed(Box::new(FeedRequest::Apply(vec![(create_key(1, 0), value.clone())])));
-        fixture.run_router(|router, context| {
-            router.submit_call(context, token, GroupId(1), request, context.now + TIMEOUT)
-        });
-    }
-    let sent_bytes = (fixture.transport.requests.len() * VALUE_BYTES) as u64;
-    assert!(sent_bytes <= max_memory_bytes, "known issue 660: sent_bytes={sent_bytes}");
-}

@@ -3,6 +3,7 @@
 mod calls;
 mod cancellations;
 mod delegation;
+mod deliveries;
 mod fixture;
 mod flow;
 mod pages;

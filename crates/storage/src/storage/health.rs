@@ -156,6 +156,11 @@ impl Storage {
         (self.checkpointer.is_running() && is_buffer_filling) || self.engine_status.is_near_backlog
     }
 
+    /// Returns whether a quarter of the unsynced records that cause a backlog is reached.
+    pub fn is_log_busy(&self) -> bool {
+        self.log_writer.get_unsynced_bytes() > self.config.max_unsynced_bytes / 4
+    }
+
     pub(super) fn are_reads_queueing(&self) -> bool {
         self.prefetches.sampled_job_count > MAX_UNQUEUED_PREFETCH_COUNT
     }
