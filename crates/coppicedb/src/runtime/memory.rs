@@ -10,6 +10,14 @@ use rustix::mm::{Advice, madvise};
 use std::{fs, io, sync::mpsc, thread, time::Duration};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval of checks while the process grows near its limit.
+const SHORT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// A process can grow by about this much in one [`CHECK_INTERVAL`].
+const MAX_INTERVAL_GROWTH_BYTES: u64 = 128 << 20;
+/// A purge follows the previous one within [`CHECK_INTERVAL`] only after this much growth.
+const MIN_PURGED_GROWTH_BYTES: u64 = 4 << 20;
+/// The thresholds of a smaller limit are as far below it as those of this one, because requests are just as large.
+const MIN_MARGIN_BASE_BYTES: u64 = 512 << 20;
 const MAX_HEADROOM_BYTES: u64 = 96 << 20;
 /// The headroom is about this fraction of the memory budget.
 const BUDGET_DIVISOR: u64 = 32;
@@ -53,17 +61,20 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
     if headroom_bytes >= ALLOCATOR_CHUNK_BYTES / 2 {
         headroom_bytes = headroom_bytes.next_multiple_of(ALLOCATOR_CHUNK_BYTES);
     }
-    let target_bytes = limit_bytes - limit_bytes / 16;
-    let mut purger = Purger::start(limit_bytes - limit_bytes / 20, limit_bytes - limit_bytes / 12)?;
+    let subtract_margin = |divisor| limit_bytes - limit_bytes.max(MIN_MARGIN_BASE_BYTES) / divisor;
+    let target_bytes = subtract_margin(16);
+    let mut purger = Purger::start(subtract_margin(20), subtract_margin(12))?;
     let run_thread = move || {
         lower_thread_priority();
         let mut previous_count = count_page_faults();
         let mut populated_end = 0;
         // What is faulted in afterwards would only be returned again.
         let mut has_reached_target = false;
+        let mut is_growing = false;
         loop {
-            thread::sleep(CHECK_INTERVAL);
-            if count_page_faults() == previous_count {
+            wait_for_check(limit_bytes, target_bytes, is_growing, read_resident_bytes, thread::sleep);
+            is_growing = count_page_faults() != previous_count;
+            if !is_growing {
                 continue;
             }
             let resident_bytes = read_resident_bytes();
@@ -77,6 +88,27 @@ pub fn retain_and_prefault_memory(budget_bytes: u64, limit_bytes: u64) -> io::Re
         }
     };
     thread::Builder::new().name("prefault".into()).spawn(run_thread).map(drop)
+}
+
+/// Waits for [`CHECK_INTERVAL`], or only until a process that `is_growing` near `limit_bytes` has grown above `target_bytes`.
+fn wait_for_check(
+    limit_bytes: u64,
+    target_bytes: u64,
+    is_growing: bool,
+    mut read_size: impl FnMut() -> u64,
+    mut sleep: impl FnMut(Duration),
+) {
+    let initial_bytes = is_growing.then(&mut read_size);
+    let Some(initial_bytes) = initial_bytes.filter(|size_bytes| size_bytes + MAX_INTERVAL_GROWTH_BYTES > limit_bytes)
+    else {
+        return sleep(CHECK_INTERVAL);
+    };
+    for _ in 0..CHECK_INTERVAL.as_millis() / SHORT_CHECK_INTERVAL.as_millis() {
+        sleep(SHORT_CHECK_INTERVAL);
+        if read_size() > target_bytes.max(initial_bytes + MIN_PURGED_GROWTH_BYTES) {
+            return;
+        }
+    }
 }
 
 fn retain_freed_memory() {
@@ -176,6 +208,21 @@ fn prefault_free_memory(size_bytes: usize, populated_end: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_check_is_early_only_for_growth_above_the_target() {
+        // The initial size and the growth in each millisecond, in MiB, and the expected wait and number of sleeps.
+        let cases = [(900, 1, (65, 13)), (970, 1, (5, 1)), (970, 0, (100, 20)), (800, 1, (100, 1))];
+        for (initial_mib, growth_mib, expected) in cases {
+            let (elapsed_ms, mut sleep_count) = (std::cell::Cell::new(0), 0);
+            let read_size = || (initial_mib + growth_mib * elapsed_ms.get()) << 20;
+            wait_for_check(1_024 << 20, 960 << 20, true, read_size, |duration| {
+                elapsed_ms.update(|time_ms| time_ms + duration.as_millis() as u64);
+                sleep_count += 1;
+            });
+            assert_eq!((elapsed_ms.get(), sleep_count), expected, "initial_mib={initial_mib}, growth_mib={growth_mib}");
+        }
+    }
 
     #[test]
     fn test_freed_block_of_the_headroom_size_stays_resident() {
