@@ -1,6 +1,6 @@
 # Parts of a viral key stayed on three machines
 
-**Open. The cause is not established.** Found by the run on 500 machines with 3 TB, on commit 2c6fa5a9.
+**Found by** the run on 500 machines with 3 TB, on commit 2c6fa5a9. Two causes that fit its records are fixed, but no cluster of that size was run again.
 
 **Symptom.** 3.9% of the requests of the `viral` phase failed or were dropped, against 0.10% in [entry 1002](../decisions/1002-terabytes-on-a-thousand-machines.md). Each commit ran once.
 Up to 104,000 calls failed in a second during the rise, and 11,000-23,000 from second 22 to 36. The hottest machine had 15,900, 9,800 and 11,100 writes/s in seconds 16, 23 and 32, where the mean was 700-900.
@@ -44,13 +44,27 @@ coppicedb-sim scale --nodes 130 --leaves-per-node 5 --write-rate 10 --split-writ
 
 These runs have little data, and do not run the code of real connections. The simulator has no setting for a backlog of migrations, so that was not varied.
 
-## Two weaknesses
+## Two causes
 
-1. **A range that goes viral during its migration is not divided**, unless it has large, cold leaves ([entry 1012](../decisions/1012-viral-ranges-beside-cold-leaves.md)). Its load counts as moved, so the controller plans nothing for it, and one destination receives it all.
-   That would explain a hot machine with few migrations, but the records do not prove that it happened.
-2. **A saturated owner understates its load, so the first plan can be too narrow.** In a trace of seed 2 on 1588f416, the only plan for the first owner had six destinations, for a reported load of 263 while over 3,000 viral writes/s were offered.
-   Its migrations took up to 4.6 s. Five destinations then had 2,500-3,900 and needed a second round. Their plans had 9-19 destinations, which does not resemble the three machines.
+1. **A range that went viral during its migration was not divided**, unless it had large, cold leaves ([entry 1012](../decisions/1012-viral-ranges-beside-cold-leaves.md)). Its load counted as moved, so the controller planned nothing for it, and its writes kept the copy from ending.
+   Machine 85 received 435 MB more than the median machine, and logged 537 MB more. It sent 1,624 MB more, which is three times what it logged: once to each follower, and once more.
+   So nearly every write that it served was probably also copied by its few migrations. The three machines were charged 2 to 3 s of CPU time for migrations, and no machine more.
+2. **The migrations of a hot leader yielded to its requests.** They were exempt from the background budget, but their reads of items and retry records still ran in only one tick of six while the disk was busy or over 32 reads were queued.
+   The key's first owner paused its background threads for 23 s of the phase, and the three machines for 9 to 13 s, against a median of 0.9 s. Their requests waited ten times as long for the disk as the median machine's.
+   Almost no viral write was served before second 16, although the first owner was hot from second 7. The simulator does not pace its disks, so it cannot show this.
 
-**Test.** `test_range_that_goes_viral_during_its_migration_can_be_divided` is expected to fail, and shows the first weakness: after 10 s, none of a load of 3,200 is available to a plan.
+**Fix.** A source aborts a migration of the balancer that is 2 s old, once its divisible load is three times both its first load and the write limit. The next migration of those leaves starts with the higher load, so aborts cannot repeat for ever.
+An urgent migration now reads the disk without yielding.
 
-**Next steps.** The load test should record the hottest machine and its migrations in every second. A source could abort a migration whose load has multiplied, but each abort loses a copy, so that needs a limit.
+**Tests.** `test_range_that_goes_viral_during_its_migration_can_be_divided` and `test_only_a_migration_that_relieves_a_hot_leader_reads_a_busy_disk` fail without their fixes.
+No migration was aborted in the six seeds of the command above, so those say nothing about the first fix.
+
+**Cost.** An abort loses its copy. The requests of a leader that is 25% above the mean now share the disk with its migrations, at up to `--migration-rate`.
+
+## What remains
+
+**A saturated owner understates its load, so the first plan can be too narrow.** In a trace of seed 2 on 1588f416, the only plan for the first owner had six destinations, for a reported load of 263 while over 3,000 viral writes/s were offered.
+Five destinations then had 2,500-3,900 and needed a second round. In a trace of seed 3, a destination was saturated for 7 s at a load of 300 to 750, and gave that away in plans of one to three parts.
+This costs a further round, and did not shape the run on 500 machines, whose first owner finished 42 migrations.
+
+The reports do show that a thread is saturated. But they cannot tell a viral range on a slow machine from an ordinary load there, which a wide plan would scatter for nothing. Only the gateways know what waits for a group, and no message carries that.

@@ -15,6 +15,8 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 pub struct MemoryGroupStore {
     /// The result of [`GroupStore::is_disk_full`].
     pub is_disk_full: bool,
+    /// While it is set, every long scan that is not urgent has to yield.
+    pub is_disk_busy: bool,
     /// The calls of [`GroupStore::scan`] so far. Each is a seek in a real store.
     pub scan_count: usize,
     /// The request of each [`GroupStore::prefetch_range`] so far. None has to wait.
@@ -53,6 +55,14 @@ impl GroupStore for MemoryGroupStore {
     fn prefetch_range(&mut self, _: Column, request: &ScanRequest, _: fn(&[u8]) -> usize, _: RequestId) -> bool {
         self.prefetched_scans.push(request.clone());
         false
+    }
+
+    fn prepare_scan_step(&mut self, _: Column, _: &KeyRange, _: usize) -> bool {
+        !self.is_disk_busy
+    }
+
+    fn prepare_urgent_scan_step(&mut self, _: Column, _: &KeyRange, _: usize) -> bool {
+        true
     }
 
     fn scan(

@@ -128,7 +128,8 @@ pub trait GroupStore {
         true
     }
 
-    /// Like [`Self::prepare_scan_step`], for a scan that does not yield because it makes requests cheaper.
+    /// Like [`Self::prepare_scan_step`], for a scan that does not yield because it makes requests cheaper, or moves them
+    /// to other nodes.
     fn prepare_urgent_scan_step(&mut self, column: Column, range: &KeyRange, step_bytes: usize) -> bool {
         self.prepare_scan_step(column, range, step_bytes)
     }

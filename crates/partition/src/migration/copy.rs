@@ -13,7 +13,7 @@ use super::MigrationSource;
 use super::messages::Chunk;
 use super::throttle::Throttle;
 use crate::layout::ITEMS;
-use crate::retention::ExportProgress;
+use crate::retention::{ExportProgress, prepare_export_step};
 use bytes::Bytes;
 use coppicedb_model::{Direction, Key, KeyRange, get_next_key};
 use coppicedb_protocol::{GroupStore, LeaderContext, LogIndex, MonotonicTime, RequestId, Timestamp, get_encoded_bytes};
@@ -102,9 +102,15 @@ impl CopyProgress {
         self.item_cursor >= range.end
     }
 
-    /// Like [`GroupStore::prepare_scan_step`], for the items of `range` that were not sent.
-    pub(super) fn prepare_step(&self, store: &mut dyn GroupStore, range: &KeyRange, step_bytes: usize) -> bool {
-        store.prepare_scan_step(ITEMS, &self.get_unsent_range(range), step_bytes)
+    /// Like [`prepare_export_step`], for the items of `range` that were not sent.
+    pub(super) fn prepare_step(
+        &self,
+        store: &mut dyn GroupStore,
+        range: &KeyRange,
+        step_bytes: usize,
+        is_urgent: bool,
+    ) -> bool {
+        prepare_export_step(store, ITEMS, &self.get_unsent_range(range), step_bytes, is_urgent)
     }
 
     pub(super) fn get_unsent_range(&self, range: &KeyRange) -> KeyRange {
@@ -211,6 +217,7 @@ impl MigrationSource<'_> {
         }
         let elapsed_ms = self.state.get_elapsed_ms(context.now);
         let store = &mut *context.store;
+        copy.record_progress.set_urgent(self.migrations.pacer.is_urgent);
         self.records.export_batch(
             store,
             elapsed_ms,

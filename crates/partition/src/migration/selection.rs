@@ -4,6 +4,7 @@
 
 use super::MigrationSource;
 use super::cold_ranges::HeatThreshold;
+use super::source::Outgoing;
 use crate::inspection::measure_leaves;
 use crate::tree::Leaf;
 use coppicedb_model::KeyRange;
@@ -27,6 +28,11 @@ const MAX_NARROW_PLAN_WIDTH: usize = 32;
 const SIMILAR_FRACTION: f64 = 0.5;
 /// A leaf stays this long after a migration, until its group's report shows it.
 const MIN_RESIDENCE: Duration = Duration::from_millis(600);
+/// A migration yields to a new plan once its load has this multiple of both its first load and the write limit. The load
+/// must multiply again before the next migration of those leaves yields, so some migration ends.
+const OUTGROWN_FACTOR: f64 = 3.0;
+/// A younger migration usually ends before a new plan could start.
+const MIN_OUTGROWN_AGE: Duration = Duration::from_secs(2);
 /// The fixed cost of a migration, expressed as bytes to copy.
 pub(super) const OVERHEAD_BYTES: f64 = (4 << 20) as f64;
 
@@ -95,6 +101,19 @@ impl MigrationSource<'_> {
             |leaf| leaf.get_size_bytes() as f64,
             get_score,
         )
+    }
+
+    /// Returns whether `outgoing` has far more load than the balancer meant for its destination, in leaves that a new plan
+    /// can divide. The controller counts that load as moved, and its writes keep the copy from ending.
+    pub(super) fn has_outgrown_destination(&self, context: &LeaderContext<'_>, outgoing: &Outgoing) -> bool {
+        let Some(initial_load) = outgoing.initial_load else { return false };
+        if context.now - outgoing.started_at < MIN_OUTGROWN_AGE || self.migrations.suspension.is_active() {
+            return false;
+        }
+        let loads = self.tree.leaves.iter_overlapping(&outgoing.range).map(|(_, leaf)| get_leaf_load(leaf));
+        let (load, max_leaf_load) = loads.fold((0.0, 0.0), |(sum, max), load| (sum + load, load.max(max)));
+        let write_limit = f64::from(context.map.settings.split_limits.write_rate);
+        load >= OUTGROWN_FACTOR * initial_load.max(write_limit) && max_leaf_load < load / 2.0
     }
 
     pub(crate) fn is_at_migrating_byte_limit(&self) -> bool {

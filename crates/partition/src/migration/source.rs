@@ -38,6 +38,7 @@ pub(super) struct Outgoing {
     pub(super) destination: GroupId,
     /// The load with which the balancer has chosen the range. Any other migration never yields to a viral range.
     pub(super) initial_load: Option<f64>,
+    pub(super) started_at: MonotonicTime,
     phase: Phase,
     /// The step that the destination has not accepted yet.
     pending_step: Option<Step>,
@@ -63,6 +64,7 @@ impl Outgoing {
                 range,
                 destination,
                 initial_load: None,
+                started_at: MonotonicTime::default(),
                 phase,
                 pending_step,
                 pending_since: None,
@@ -183,6 +185,7 @@ impl MigrationSource<'_> {
             range,
             destination,
             initial_load,
+            started_at: context.now,
             pending_since: None,
             is_maybe_received: false,
             next_step_at: Some(context.now),
@@ -204,7 +207,7 @@ impl MigrationSource<'_> {
     /// the waiters of the range, and calls this again to send the handoff.
     pub(crate) fn advance_outgoing(&mut self, context: &mut LeaderContext<'_>, id: MigrationId) -> Option<KeyRange> {
         let mut outgoing = self.migrations.outgoing.remove(&id).expect("the caller has found the migration");
-        if self.has_become_viral(context, &outgoing) {
+        if self.has_become_viral(context, &outgoing) || self.has_outgrown_destination(context, &outgoing) {
             self.abort_migration(context, id, outgoing.destination);
             return None;
         }
@@ -216,7 +219,12 @@ impl MigrationSource<'_> {
                 return None;
             }
             if outgoing.pending_step.is_none()
-                && copy.prepare_step(context.store, &outgoing.range, self.config.chunk_size_bytes)
+                && copy.prepare_step(
+                    context.store,
+                    &outgoing.range,
+                    self.config.chunk_size_bytes,
+                    self.migrations.pacer.is_urgent,
+                )
             {
                 match self.advance_copy(context, &outgoing.range, copy) {
                     ChunkState::Open => next_step_at = next_step_at.max(copy.get_resume_time()),

@@ -23,7 +23,7 @@ mod write_records;
 
 pub(crate) use archived_tokens::build_token_range;
 pub use index::RecordIndexSize;
-pub(crate) use transfer::{ExportProgress, RecordBatch};
+pub(crate) use transfer::{ExportProgress, RecordBatch, prepare_export_step};
 
 use crate::config::PartitionConfig;
 use crate::layout::{LEDGER_RECORDS, REPLAY_RECORDS, RETRY_RECORDS};

@@ -4,7 +4,7 @@ use super::export_gaps::{ExportGaps, MIN_GAP_LENGTH, Scope};
 use super::record::{Record, RecordHeader, RecordId, Retained, build_range_from, decode_bundle, decode_sequence};
 use super::{EXPIRY_STEP_COUNT, RetainedRecords, RetentionLog};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange};
-use coppicedb_protocol::{GroupStore, Timestamp, get_encoded_bytes};
+use coppicedb_protocol::{Column, GroupStore, Timestamp, get_encoded_bytes};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -15,9 +15,27 @@ const SKIPPED_RECORD_FACTOR: usize = 4;
 /// Scanning past this many records costs about as much as starting another scan.
 const MAX_SCANNED_GAP: u64 = 32;
 
+/// Like [`GroupStore::prepare_scan_step`], for a migration. One that `is_urgent` relieves a hot leader, whose disk is
+/// busy exactly then, so it does not yield.
+pub(crate) fn prepare_export_step(
+    store: &mut dyn GroupStore,
+    column: Column,
+    range: &KeyRange,
+    step_bytes: usize,
+    is_urgent: bool,
+) -> bool {
+    if is_urgent {
+        store.prepare_urgent_scan_step(column, range, step_bytes)
+    } else {
+        store.prepare_scan_step(column, range, step_bytes)
+    }
+}
+
 /// The progress of one migration through a log.
 #[derive(Default)]
 struct ExportCursor {
+    /// See [`prepare_export_step`].
+    is_urgent: bool,
     next_sequence: u64,
     /// No record from this number up to `next_sequence` is in the [`Scope`] of the migration.
     gap_start: u64,
@@ -77,9 +95,9 @@ impl RetentionLog {
             // A step that has passed only deleted keys has not moved the cursor, so a later call would repeat it.
             let has_advanced = prepared_sequence.replace(cursor.next_sequence) != Some(cursor.next_sequence);
             let step_bytes = *budget_bytes * SKIPPED_RECORD_FACTOR;
+            let step_range = build_range_from(cursor.next_sequence);
             if step_bytes == 0
-                || (has_advanced
-                    && !store.prepare_scan_step(self.column, &build_range_from(cursor.next_sequence), step_bytes))
+                || (has_advanced && !prepare_export_step(store, self.column, &step_range, step_bytes, cursor.is_urgent))
             {
                 *budget_bytes = 0;
                 return records;
@@ -206,6 +224,13 @@ pub(crate) struct ExportProgress {
 }
 
 impl ExportProgress {
+    /// See [`prepare_export_step`].
+    pub(crate) fn set_urgent(&mut self, is_urgent: bool) {
+        for cursor in [&mut self.retries, &mut self.tokens, &mut self.replays] {
+            cursor.is_urgent = is_urgent;
+        }
+    }
+
     /// Returns the attempt floor that covers the expired records which were not sent.
     pub(crate) fn get_floor(&self) -> Timestamp {
         self.retries.floor.max(self.tokens.floor)

@@ -114,11 +114,8 @@ fn test_cold_leaves_move_without_a_viral_range_or_at_the_command_of_an_operator(
     assert_eq!(cluster.counters.aborted_migration_count, 0);
 }
 
-/// The range has no cold leaf, so its migration continues. The controller plans no move for load that is migrating, and
-/// one destination receives all of it.
-#[test]
-#[should_panic(expected = "known issue 791")]
-fn test_range_that_goes_viral_during_its_migration_can_be_divided() {
+/// Returns a cluster that has begun to migrate a hash key of 20 MB with 200 writes/s, which takes over a minute.
+fn start_slow_migration() -> Cluster {
     let mut cluster = Cluster::new();
     cluster.map.settings.migration_rate = 1 << 20;
     let item = Item::from_json(&format!(r#"{{"text":{{"S":"{}"}}}}"#, "x".repeat(ITEM_BYTES))).unwrap();
@@ -128,10 +125,45 @@ fn test_range_that_goes_viral_during_its_migration_can_be_divided() {
     }
     run_traffic(&mut cluster, 200, 3);
     send_plan(&mut cluster, &[400.0], false).unwrap();
+    cluster
+}
+
+/// The range has no cold leaf. The controller plans no move for load that is migrating, so one destination would
+/// receive all of it.
+#[test]
+fn test_range_that_goes_viral_during_its_migration_can_be_divided() {
+    let mut cluster = start_slow_migration();
     run_traffic(&mut cluster, 3_000, 10);
 
     let summary = cluster.call_leader(ROOT, |leader, context| leader.get_load(context.now));
     let (load, remaining_load) = (summary.get_load(), summary.get_remaining_load());
     assert!(load > 2_400.0, "load={load}");
-    assert!(remaining_load > load / 2.0, "known issue 791: load={load:.0}, remaining_load={remaining_load:.0}");
+    assert!(remaining_load > load / 2.0, "load={load:.0}, remaining_load={remaining_load:.0}");
+
+    // The migrations of the next plan are not aborted for the same load.
+    send_plan(&mut cluster, &[1_600.0], true).unwrap();
+    run_traffic(&mut cluster, 3_000, 20);
+    assert_eq!(cluster.counters.aborted_migration_count, 1);
+    assert!(measure_moved_load(&mut cluster) > 1_100.0);
+}
+
+#[test]
+fn test_migration_continues_if_its_load_only_doubles() {
+    let mut cluster = start_slow_migration();
+    run_traffic(&mut cluster, 600, 5);
+    assert_eq!(cluster.counters.aborted_migration_count, 0);
+}
+
+/// The requests that make a leader hot also keep its disk busy.
+#[test]
+fn test_only_a_migration_that_relieves_a_hot_leader_reads_a_busy_disk() {
+    for is_urgent in [false, true] {
+        let mut cluster = Cluster::new();
+        run_traffic(&mut cluster, 3_000, 3);
+        cluster.get_store(ROOT).is_disk_busy = true;
+        send_plan(&mut cluster, &[400.0; 6], is_urgent).unwrap();
+        run_traffic(&mut cluster, 3_000, 4);
+        let moved_load = measure_moved_load(&mut cluster);
+        assert!(if is_urgent { moved_load > 1_800.0 } else { moved_load == 0.0 }, "moved_load={moved_load}");
+    }
 }
