@@ -16,6 +16,10 @@ With 3,000 readers and `--memory 256MB`, the peak fell from 598 to 216 MB, in on
 
 **Cost.** Beyond about one concurrent sample for each 4 MB of the budget, a page of over 16 KB takes one more round trip.
 
+A search with other kinds of request, 1,500 at once, found two more cases. A page has at least one item, so samples of 16 KB still took 530 MiB with items of 390 KB, if the gateway was also the leader. A batch counted no item
+below 16 KB, and took 347 MiB. A leader's shard now limits the replies to reads that it holds, as it did for writes, and a batch counts its items together. The tests are
+`test_leader_holds_few_pages_for_its_own_gateway_at_once` and `test_batch_counts_its_small_items_together`.
+
 ## Read-ahead of compressed tables
 
 **Cause.** A window was limited by the stored size of its blocks, and kept every decompressed value.

@@ -143,7 +143,7 @@ impl Node {
             map: Arc::default(),
             agent: Agent::new(agent_config, agent_record, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
             host,
-            groups: LedGroups::new(partition, config.planner, config.memory_bytes / 4, rng.fork()),
+            groups: LedGroups::new(partition, config.planner, config.memory_bytes, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),
             peers: Peers::new(id, rng.u64(..), config.batching, budget, rollbacks, config.memory_bytes),
             slowness,

@@ -13,12 +13,14 @@ use super::encoding::{MAX_PAGE_JSON_BYTES, begin_element, begin_member, write_it
 use super::expression_memory::ExpressionMemory;
 use super::read::get_item_size;
 use crate::Backend;
+use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use coppicedb_model::{Condition, ExpressionNames, Item, Projection, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{ItemWrite, ReturnedItems};
 use futures_util::future::join_all;
 use serde::Deserialize;
 use smallvec::smallvec;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 const MAX_READ_COUNT: usize = 100;
@@ -150,9 +152,13 @@ impl<B: Backend> Call<'_, B> {
 
         let first_key = keys[0].clone();
         let key_count = keys.len();
+        // Small items count together with the one that completes a countable size.
+        let uncounted_bytes = Cell::new(0);
         let read_key = async |key| {
             let items = self.read_keys(smallvec![key]).await?;
-            let reservation = self.server.reserve_item(get_item_size(items[0].as_ref()))?;
+            let size_bytes = uncounted_bytes.get() + get_item_size(items[0].as_ref());
+            let reservation = self.server.reserve_item(size_bytes)?;
+            uncounted_bytes.set(if size_bytes > UNCOUNTED_BUFFER_BYTES { 0 } else { size_bytes });
             Ok((items, reservation))
         };
         let read = async || Ok(join_all(keys.into_iter().map(read_key)).await);

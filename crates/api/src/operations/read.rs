@@ -8,7 +8,7 @@ use super::transaction::{DUPLICATE_ITEM_MESSAGE, KeyErrors, MAX_ACTION_COUNT};
 use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult};
-use crate::large_requests::ReadSample;
+use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
 use crate::message::ResponseBuffer;
 use coppicedb_model::{ExpressionNames, Item, Key, MAX_ITEM_BYTES, Projection, TableId};
 use coppicedb_protocol::{ClientRequest, ClientResponse, MAX_TRANSACTION_BYTES, ReadItems};
@@ -110,10 +110,10 @@ impl<B: Backend> Call<'_, B> {
             // After a failure, the other keys of a batch must still be read.
             let deadline = self.get_read_deadline().min(Instant::now() + SAMPLE_TIMEOUT);
             let items = self.read_keys_until(smallvec![first_key], deadline).await;
-            Ok(match items.map_or(0, |items| get_item_size(items[0].as_ref())) {
-                0..=UNCOUNTED_BUFFER_BYTES => ReadSample::Small,
-                item_bytes => ReadSample::Large { size_bytes: item_bytes * key_count },
-            })
+            let item_bytes = items.map_or(0, |items| get_item_size(items[0].as_ref()));
+            let size_bytes = item_bytes * key_count;
+            let is_small = item_bytes <= UNCOUNTED_BUFFER_BYTES && size_bytes < LARGE_STEP_BYTES;
+            Ok(if is_small { ReadSample::Small } else { ReadSample::Large { size_bytes } })
         };
         self.server.run_multi_item_read(key_count * MAX_ITEM_BYTES, read_sample, read).await
     }

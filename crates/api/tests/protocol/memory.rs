@@ -204,6 +204,22 @@ fn test_simultaneous_samples_of_pages_are_limited_and_delay_no_small_page() {
 }
 
 #[test]
+fn test_batch_counts_its_small_items_together() {
+    run_test(async {
+        let fixture = start_with_limit(500_000).await;
+        let keys: Vec<_> = (0..100).map(|sort_key| build_key("a", sort_key)).collect();
+        for key in &keys {
+            fixture.put_item(key.clone(), json!({ "text": { "S": "x".repeat(10_000) } })).await;
+        }
+        let body =
+            fixture.call_successfully("BatchGetItem", json!({ "RequestItems": { TABLE: { "Keys": keys } } })).await;
+        let item_count = body["Responses"][TABLE].as_array().unwrap().len();
+        assert!((45..=50).contains(&item_count), "item_count={item_count}");
+        assert_eq!(body["UnprocessedKeys"][TABLE]["Keys"], json!(keys[item_count..]));
+    });
+}
+
+#[test]
 fn test_large_uploads_finish_although_many_more_keep_starting() {
     const BODY_BYTES: usize = 1_000_000;
     const STEP_BYTES: usize = 10_000;

@@ -107,10 +107,10 @@ pub(super) struct LeaderExecutor {
 }
 
 impl LeaderExecutor {
-    pub fn new(rng: fastrand::Rng) -> Self {
+    pub fn new(memory_bytes: u64, rng: fastrand::Rng) -> Self {
         Self {
             counters: PartitionCounters::default(),
-            returned_items: ReturnedItemBudget::default(),
+            returned_items: ReturnedItemBudget::new(memory_bytes),
             rng,
             outputs: Vec::new(),
             released_outputs: VecDeque::new(),
@@ -168,7 +168,7 @@ impl LeaderExecutor {
                 }
                 PendingOutput::Reply {
                     requester,
-                    result: self.returned_items.charge_reply(result),
+                    result: self.returned_items.charge_reply(group_id, result),
                     delegated_index: None,
                 }
             } else {

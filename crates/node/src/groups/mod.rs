@@ -77,7 +77,7 @@ pub(crate) struct LedGroups {
 }
 
 impl LedGroups {
-    pub fn new(config: PartitionConfig, planner: PlannerConfig, max_index_bytes: u64, rng: fastrand::Rng) -> Self {
+    pub fn new(config: PartitionConfig, planner: PlannerConfig, memory_bytes: u64, rng: fastrand::Rng) -> Self {
         Self {
             deferred_requests: DeferredRequests::new(config.turn_limit),
             config,
@@ -86,8 +86,8 @@ impl LedGroups {
             loaders: BTreeMap::new(),
             queued_requests: BTreeMap::new(),
             next_tick: NEVER,
-            max_index_bytes,
-            executor: LeaderExecutor::new(rng),
+            max_index_bytes: memory_bytes / 4,
+            executor: LeaderExecutor::new(memory_bytes, rng),
         }
     }
 

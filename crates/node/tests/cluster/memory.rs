@@ -128,3 +128,28 @@ fn test_read_transaction_is_not_refused_for_its_own_items() {
     assert!(matches!(read_items(33), ClientResponse::Items(items) if items.iter().all(Option::is_some)));
     assert!(matches!(read_items(100), ClientResponse::OversizedItems { .. }));
 }
+
+#[test]
+fn test_leader_holds_few_pages_for_its_own_gateway_at_once() {
+    const ITEM_BYTES: usize = 400_000;
+    const MEMORY_BYTES: usize = 80 << 20;
+    let mut cluster = Cluster::bootstrap_cluster(3, 93, |_, config| config.memory_bytes = MEMORY_BYTES as u64);
+    let table = Table::create_table(&mut cluster);
+    let json = format!(r#"{{"id":{{"N":"0"}},"text":{{"S":"{}"}}}}"#, "x".repeat(ITEM_BYTES));
+    let mut write = table.create_write(0, 0);
+    write.action.kind = WriteKind::Put(Item::from_json(&json).unwrap());
+    cluster.execute_request(0, ClientRequest::Write(write, CallIdentity::new(1, 1))).unwrap();
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let range = coppicedb_model::KeyRange::from_key(&table.build_key(0));
+    let direction = coppicedb_model::Direction::Forward;
+    // A page has at least one item, whatever its limit is.
+    let request = ClientRequest::Query(ScanRequest { range, direction, max_item_count: 1, max_size_bytes: 1 }, 1);
+    let mut tokens: Vec<_> = (0..150).map(|_| cluster.submit_request(leader, request.clone())).collect();
+    while !tokens.is_empty() {
+        cluster.advance_time(Duration::from_micros(50));
+        let previous_count = tokens.len();
+        tokens.retain(|token| cluster.take_response(*token).map(Result::unwrap).is_none());
+        let page_count = previous_count - tokens.len();
+        assert!(page_count * ITEM_BYTES <= MEMORY_BYTES / 4 + ITEM_BYTES, "page_count={page_count}");
+    }
+}
