@@ -172,6 +172,9 @@ pub enum LinkMessage {
     DetourEnded,
     /// The frames for the sender queue this long, so its peers should send fewer and fuller ones.
     Saturated(Duration),
+    /// A relay may have lost frames of the sender, on a path that the receiver's own frames do not take. Since format
+    /// version 10.
+    RepliesLost,
 }
 
 /// Passes each message in `bytes` to `receive`.

@@ -59,6 +59,8 @@ pub enum NetworkEvent {
     PeerStopped(NodeId),
     /// Frames for the peer may have been lost, although it may be running.
     FramesLost(NodeId),
+    /// Frames from the peer may have been lost at a relay.
+    RepliesLost(NodeId),
 }
 
 /// The thresholds above which a node trades latency for fewer frames.

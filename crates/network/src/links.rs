@@ -55,6 +55,8 @@ pub(crate) enum LinkEvent {
     SendProbe { node_id: NodeId, relay: Option<Detour> },
     /// Tells `origin` that frames which it relayed to `node_id` through this node may be lost.
     ReportLoss { origin: NodeId, node_id: NodeId },
+    /// Tells this node that frames for it may have been lost at a relay which it does not use.
+    ReportLostReplies(NodeId),
     /// Frames for this node may have been lost, although it may be running.
     FramesLost(NodeId),
 }
@@ -83,6 +85,8 @@ struct Link {
     keeps_direct_until: MonotonicTime,
     /// The relay of the latest frame that was sent through the grid, and when.
     grid_relay: Option<(NodeId, MonotonicTime)>,
+    /// Like `grid_relay`, for the latest frame whose relay the peer's own frames avoided.
+    avoided_grid_relay: Option<(NodeId, MonotonicTime)>,
     /// The last relay of the grid that lost frames, and when.
     failed_grid_relay: Option<(NodeId, MonotonicTime)>,
     /// The nodes whose frames were forwarded on this link since its last failure.
@@ -188,7 +192,7 @@ impl Links {
 
     /// Returns whether the frames of `node_id` avoid `relay`. That peer then does not watch the path for its replies.
     pub fn is_relay_avoided(&self, node_id: NodeId, relay: NodeId) -> bool {
-        self.links.get(&node_id).and_then(|link| link.inbound_relay).is_some_and(|inbound_relay| inbound_relay != relay)
+        self.links.get(&node_id).is_some_and(|link| link.avoids_relay(relay))
     }
 
     pub fn is_connected(&self, node_id: NodeId) -> bool {
@@ -198,7 +202,7 @@ impl Links {
     /// Returns the first of `relays` that works for `node_id`, and records that a frame goes through it.
     ///
     /// It prefers one that is not saturated, and then for replies that of the peer's latest frame. Only the sender of a
-    /// frame learns that its relay has stopped, so the loss of a reply is noticed only on the path of its request.
+    /// frame learns that its relay has stopped, so the loss of a reply on another path needs a report.
     pub fn choose_grid_relay(
         &mut self,
         node_id: NodeId,
@@ -218,7 +222,11 @@ impl Links {
             let is_stopped = link.is_closed && link.detour.is_none();
             Some(relay) != failed_relay && !is_stopped && link.probe_round_count.is_none_or(|count| count <= 1)
         })?;
-        self.links.entry(node_id).or_default().grid_relay = Some((relay, now));
+        let link = self.links.entry(node_id).or_default();
+        link.grid_relay = Some((relay, now));
+        if link.avoids_relay(relay) {
+            link.avoided_grid_relay = link.grid_relay;
+        }
         Some(relay)
     }
 
@@ -320,6 +328,10 @@ impl Links {
         if link.detour.take_if(|detour| detour.relay == relay).is_some() {
             link.mark_suspect(now);
             self.events.extend(link.origins.drain().map(|origin| LinkEvent::ReportLoss { origin, node_id }));
+        }
+        // A report to a peer without a connection would need one, and every neighbour of the relay would dial many.
+        if link.avoided_grid_relay.take().is_some_and(|usage| is_recent_use(usage, relay, now)) && link.is_connected {
+            self.events.push(LinkEvent::ReportLostReplies(node_id));
         }
         link.grid_relay = None;
         link.failed_grid_relay = Some((relay, now));
@@ -470,14 +482,23 @@ fn select_next_processes(map: &ClusterMap, mut candidates: Vec<NodeId>, seed: u6
     candidates
 }
 
+fn is_recent_use((used_relay, used_at): (NodeId, MonotonicTime), relay: NodeId, now: MonotonicTime) -> bool {
+    used_relay == relay && now - used_at < GRID_FRAME_LIFETIME
+}
+
 impl Link {
     fn is_direct(&self) -> bool {
         self.detour.is_none() && self.probe_round_count.is_none()
     }
 
     fn uses_relay(&self, relay: NodeId, now: MonotonicTime) -> bool {
-        let is_recent_use = |(id, used_at)| id == relay && now - used_at < GRID_FRAME_LIFETIME;
-        self.detour.is_some_and(|detour| detour.relay == relay) || self.grid_relay.is_some_and(is_recent_use)
+        self.detour.is_some_and(|detour| detour.relay == relay)
+            || self.grid_relay.is_some_and(|usage| is_recent_use(usage, relay, now))
+    }
+
+    /// Returns whether the peer's latest frame came directly, or through another relay than `relay`.
+    fn avoids_relay(&self, relay: NodeId) -> bool {
+        self.inbound_relay.map_or(self.is_connected, |inbound_relay| inbound_relay != relay)
     }
 
     fn mark_suspect(&mut self, now: MonotonicTime) {

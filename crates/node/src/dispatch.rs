@@ -165,6 +165,7 @@ impl Node {
             self.run_router(|router, context| match event {
                 NetworkEvent::PeerStopped(node_id) => router.handle_disconnect(context, node_id),
                 NetworkEvent::FramesLost(node_id) => router.handle_lost_frames(context, node_id),
+                NetworkEvent::RepliesLost(node_id) => router.handle_lost_replies(node_id),
             });
         }
     }

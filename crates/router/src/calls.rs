@@ -34,6 +34,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CHECK_RESOLUTION_NS: u64 = 10_000_000;
 /// A read through a follower is also sent straight to the leader at its first check after this many median round trips.
 const FOLLOWER_ROUND_TRIP_COUNT: u32 = 4;
+/// A try whose reply may have been lost is abandoned at its first check after this many median round trips. Most such
+/// tries are answered by then, and an abandoned prepare ends its attempt.
+const SUSPECT_ROUND_TRIP_COUNT: u32 = 4;
 /// The timeout of a try that no client waits for grows by this many median round trips.
 const BACKGROUND_ROUND_TRIP_COUNT: u32 = 3;
 /// The link to a silent leader is probed after this delay and this many median round trips. Its own frames can hide a
@@ -93,6 +96,8 @@ struct Try {
     is_executable: bool,
     /// It counts in the [`RecoveryQueue`].
     is_recovery: bool,
+    /// Its node has reported that replies may have been lost.
+    is_suspect: bool,
     /// What it has sent, if the call is a delivery to a feed.
     delivery_try: Option<DeliveryTry>,
 }
@@ -420,6 +425,13 @@ impl Calls {
         }
     }
 
+    /// Shortens the timeout of the tries that were sent to `node_id`.
+    pub fn suspect_tries(&mut self, node_id: NodeId) {
+        for current_try in self.calls.iter_mut().filter_map(|(_, call)| call.current_try.as_mut()) {
+            current_try.is_suspect |= current_try.node_id == node_id;
+        }
+    }
+
     pub fn handle_tick(&mut self, context: &mut RouterContext<'_>) {
         if self.flow.items.has_slow_items() && self.flow.is_tick_due(context.now) {
             self.flow.items.open_windows(self.calls.iter().map(|(_, call)| &call.request), context.now);
@@ -540,6 +552,7 @@ impl Calls {
             sent_at: context.now,
             is_executable,
             is_recovery,
+            is_suspect: false,
             delivery_try,
         });
         if is_recovery {
@@ -567,6 +580,7 @@ impl Calls {
         } else if context.now >= self.calls[index].progress.deadline
             || self.leaders.has_other_leader(group_id, node_id)
             || !self.is_routed_to(context, index, group_id)
+            || (current_try.is_suspect && context.now - sent_at > SUSPECT_ROUND_TRIP_COUNT * round_trip)
         {
             self.abandon_try(context, index, current_try);
         } else {

@@ -151,6 +151,8 @@ pub struct Network {
     current_origin: Option<(NodeId, Option<Detour>)>,
     /// The peers whose [`crate::NetworkEvent::PeerStopped`] has yet to be polled.
     stopped_node_ids: Vec<NodeId>,
+    /// The same for [`crate::NetworkEvent::RepliesLost`].
+    lost_reply_node_ids: Vec<NodeId>,
     grid: Grid,
     peers: FxHashMap<NodeId, Peer>,
     /// The other node that the map expects at each address.
@@ -184,6 +186,7 @@ impl Network {
             process_count: 0,
             current_origin: None,
             stopped_node_ids: Vec::new(),
+            lost_reply_node_ids: Vec::new(),
             links: Links::new(node_id, incarnation),
             counters: PeerCounters::default(),
             backlogged_addresses: Vec::new(),

@@ -9,6 +9,9 @@ use crate::{NetworkEvent, Payload, Sender};
 use coppicedb_protocol::{NodeId, PeerAddress};
 use serde::de::DeserializeOwned;
 
+/// The first format version that has [`LinkMessage::RepliesLost`].
+const LOST_REPLIES_FORMAT_VERSION: u8 = 10;
+
 /// The node that forwarded a frame.
 #[derive(Clone, Copy)]
 struct Relay {
@@ -138,6 +141,7 @@ impl Network {
                     self.stopped_node_ids.push(receiver);
                 }
             }
+            LinkMessage::RepliesLost => self.lost_reply_node_ids.push(node_id),
             LinkMessage::Probe(sent_at) => self.send_link_message(node_id, relay, LinkMessage::ProbeReply(sent_at)),
             LinkMessage::ProbeReply(sent_at) => {
                 if self.links.observe_probe_reply(node_id, relay, self.now - sent_at, self.now) {
@@ -174,6 +178,9 @@ impl Network {
         if let Some(node_id) = self.stopped_node_ids.pop() {
             return Some(NetworkEvent::PeerStopped(node_id));
         }
+        if let Some(node_id) = self.lost_reply_node_ids.pop() {
+            return Some(NetworkEvent::RepliesLost(node_id));
+        }
         loop {
             match self.links.pop_event()? {
                 LinkEvent::SendProbe { node_id, relay } => {
@@ -181,6 +188,11 @@ impl Network {
                 }
                 LinkEvent::ReportLoss { origin, node_id } => {
                     self.append_link_message(origin, Path::Current, LinkMessage::ForwardFailed(node_id));
+                }
+                LinkEvent::ReportLostReplies(node_id) => {
+                    if self.format_version >= LOST_REPLIES_FORMAT_VERSION {
+                        self.append_link_message(node_id, Path::Current, LinkMessage::RepliesLost);
+                    }
                 }
                 LinkEvent::FramesLost(node_id) => return Some(NetworkEvent::FramesLost(node_id)),
             }

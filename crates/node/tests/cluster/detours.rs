@@ -1,5 +1,6 @@
-//! Nodes that reach each other only through two relays.
+//! Nodes that reach each other through relays.
 
+use crate::known_issues::list_member_indexes;
 use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -79,4 +80,43 @@ fn test_detour_that_is_found_after_a_partition_can_be_a_hop_of_a_long_one() {
     }
     cluster.advance_time(15 * SECOND);
     table.put_items(&mut cluster, gateway, 0..1, 1);
+}
+
+/// Node 0 sends its requests directly, and the others reply through the grid if `uses_grid`. Each other node in turn is
+/// cut off while node 0 writes to the groups that it is no member of. Asserts that all writes end within `timeout`.
+fn assert_writes_end_without_relay(uses_grid: bool, closes_connections: bool, timeout: Duration) {
+    for stopped_index in 1..9 {
+        let mut cluster = Cluster::bootstrap_cluster(9, 1, |index, config| {
+            config.batching.min_node_count = if uses_grid && index != 0 { 0 } else { usize::MAX };
+            config.batching.grid_frames_per_column = 0.0;
+        });
+        let create_table = |index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
+        let mut tables: Vec<_> = (0..16).map(create_table).collect();
+        tables.retain(|table| !list_member_indexes(&mut cluster, table.0.root_group_id).contains(&stopped_index));
+        tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 0));
+        cluster.isolate_node(stopped_index);
+        let tokens: Vec<_> = tables.iter().map(|table| table.submit_put(&mut cluster, 0, 0, 1)).collect();
+        cluster.advance_time(Duration::from_millis(20));
+        if closes_connections {
+            cluster.crash_node(stopped_index);
+        }
+        cluster.advance_time(timeout);
+        for token in tokens {
+            let result = cluster.take_response(token);
+            let is_written = matches!(result, Some(Ok(ClientResponse::Write(Ok(_)))));
+            assert!(is_written, "uses_grid={uses_grid}, stopped_index={stopped_index}, result={result:?}");
+        }
+    }
+}
+
+#[test]
+fn test_write_is_repeated_at_once_if_only_its_reply_used_a_stopped_relay() {
+    for uses_grid in [false, true] {
+        assert_writes_end_without_relay(uses_grid, true, Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn test_write_is_repeated_before_its_try_times_out_if_only_its_reply_used_a_silent_relay() {
+    assert_writes_end_without_relay(true, false, Duration::from_millis(1_500));
 }

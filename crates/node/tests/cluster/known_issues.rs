@@ -165,29 +165,3 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
         assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
     }
 }
-
-/// Node 0 sends its requests directly, so it does not learn that the relay of a reply has stopped.
-#[test]
-#[should_panic(expected = "known issue 770")]
-fn test_write_is_repeated_at_once_if_only_its_reply_used_a_stopped_relay() {
-    for (uses_grid, message) in [(false, "the control has failed"), (true, "known issue 770")] {
-        for stopped_index in 1..9 {
-            let mut cluster = Cluster::bootstrap_cluster(9, 1, |index, config| {
-                config.batching.min_node_count = if uses_grid && index != 0 { 0 } else { usize::MAX };
-                config.batching.grid_frames_per_column = 0.0;
-            });
-            let create_table =
-                |index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
-            let mut tables: Vec<_> = (0..16).map(create_table).collect();
-            tables.retain(|table| !list_member_indexes(&mut cluster, table.0.root_group_id).contains(&stopped_index));
-            tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 0));
-            cluster.isolate_node(stopped_index);
-            let tokens: Vec<_> = tables.iter().map(|table| table.submit_put(&mut cluster, 0, 0, 1)).collect();
-            cluster.advance_time(Duration::from_millis(20));
-            cluster.crash_node(stopped_index);
-            cluster.advance_time(SECOND);
-            let waiting_count = tokens.into_iter().filter(|&token| cluster.take_response(token).is_none()).count();
-            assert_eq!(waiting_count, 0, "{message}: stopped_index={stopped_index}");
-        }
-    }
-}

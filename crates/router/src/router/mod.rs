@@ -256,6 +256,11 @@ impl Router {
         self.run_calls(context);
     }
 
+    /// Notes that some replies of `node_id` may have been lost. Its tries in flight count as lost once they are overdue.
+    pub fn handle_lost_replies(&mut self, node_id: NodeId) {
+        self.calls.suspect_tries(node_id);
+    }
+
     /// Discards all routes, because the generations of two histories are not comparable. [`Self::apply_map`] must follow.
     pub fn clear_routes(&mut self) {
         self.calls.routes.remove_range(&coppicedb_model::KeyRange::ALL);
