@@ -46,6 +46,12 @@ const MIN_COMPACTION_RATIO: f64 = 1.0;
 const RATIO_GROWTH_FACTOR: f64 = 8.0;
 /// Limits the credit in both directions.
 const MAX_CREDIT_BYTES: f64 = 32.0 * MIB;
+/// While compaction advances, writes at this rate are admitted at any backlog. Repaying the credit can take minutes.
+const LIGHT_BYTES_PER_SECOND: f64 = MIB / 4.0;
+/// The debt of light writes is limited to this time, so heavy ones are admitted for one tick in each such period.
+const MAX_LIGHT_DEBT_SECONDS: f64 = 5.0;
+/// Compaction advances if it has read or written within this many ticks.
+const MAX_ADVANCING_TICK_COUNT: u32 = 10;
 /// The time constants of the two moving averages of the log's rate.
 const RECENT_SECONDS: f64 = 0.5;
 const SUSTAINED_SECONDS: f64 = 5.0;
@@ -58,6 +64,8 @@ struct State {
     compacted_bytes: u64,
     /// The bytes that the log may grow by before client writes are shed.
     credit_bytes: f64,
+    /// The same for [`LIGHT_BYTES_PER_SECOND`]. Writes are shed only while both are negative.
+    light_credit_bytes: f64,
     recent_rate: f64,
     sustained_rate: f64,
     checkpoint_merge_backlog: f64,
@@ -153,6 +161,7 @@ impl Pacing {
             load: WriteLoad::default(),
             compacted_bytes: 0,
             credit_bytes: 0.0,
+            light_credit_bytes: 0.0,
             recent_rate: 0.0,
             sustained_rate: 0.0,
             checkpoint_merge_backlog: 0.0,
@@ -190,6 +199,10 @@ impl Pacing {
             credit_bytes.clamp(-MAX_CREDIT_BYTES, MAX_CREDIT_BYTES)
         };
         state.update_stalled_tick_counts(now);
+        let is_advancing = state.stalled_backlog_tick_count <= MAX_ADVANCING_TICK_COUNT;
+        let light_bytes = if is_advancing { LIGHT_BYTES_PER_SECOND * seconds } else { 0.0 };
+        state.light_credit_bytes = (state.light_credit_bytes + light_bytes - logged_bytes)
+            .clamp(-LIGHT_BYTES_PER_SECOND * MAX_LIGHT_DEBT_SECONDS, LIGHT_BYTES_PER_SECOND);
         let rate = logged_bytes / seconds;
         for (average, period) in
             [(&mut state.recent_rate, RECENT_SECONDS), (&mut state.sustained_rate, SUSTAINED_SECONDS)]
@@ -203,7 +216,8 @@ impl Pacing {
 
     /// Returns whether client writes are ahead of compaction's progress.
     pub fn is_backlogged(&self) -> bool {
-        self.state.lock().credit_bytes < 0.0
+        let state = self.state.lock();
+        state.credit_bytes < 0.0 && state.light_credit_bytes < 0.0
     }
 
     /// Returns whether client writes are admitted only in proportion to compaction's progress.
@@ -369,6 +383,40 @@ mod tests {
             pacing.update_rates(now, load, compaction_backlog, 0.0);
         }
         log_mib
+    }
+
+    /// Logs 64 MiB at once, and then offers `offered_bytes` in each of 1,000 ticks of 100 ms. Compaction reads
+    /// `compacted_bytes` in each, at a backlog that requires 64 bytes for each of the log. Returns the ticks that admitted
+    /// their writes.
+    fn list_admitting_ticks(offered_bytes: u64, compacted_bytes: u64) -> Vec<u32> {
+        let pacing = Pacing::new(Arc::default());
+        pacing.set_job_running(WorkKind::SliceMerge, true);
+        let (started_at, mut log_bytes) = (Instant::now(), 64 << 20);
+        let mut admitting_ticks = Vec::new();
+        for tick in 1..=1_000 {
+            if compacted_bytes > 0 {
+                let mut state = pacing.state.lock();
+                state.compacted_bytes = compacted_bytes;
+                state.record_progress(WorkKind::SliceMerge);
+            }
+            let now = started_at + Duration::from_millis(100) * tick;
+            pacing.update_rates(now, WriteLoad { log_bytes, ..WriteLoad::default() }, 0.0, THROTTLE_BACKLOG + 2.0);
+            if !pacing.is_backlogged() {
+                log_bytes += offered_bytes;
+                admitting_ticks.push(tick);
+            }
+        }
+        admitting_ticks
+    }
+
+    /// At 15 MiB/s, compaction needs 137 s to repay the credit.
+    #[test]
+    fn test_light_writes_are_admitted_soon_after_a_burst_while_compaction_advances() {
+        let ticks = list_admitting_ticks(16 << 10, 3 << 19);
+        assert!(ticks.iter().copied().skip_while(|&tick| tick < 60).eq(60..=1_000), "ticks={ticks:?}");
+        assert_eq!(list_admitting_ticks(16 << 10, 0), [], "compaction is stalled");
+        let ticks = list_admitting_ticks(4 << 20, 3 << 19);
+        assert!(ticks.len() <= 20, "heavy writes were admitted in ticks={ticks:?}");
     }
 
     #[test]
