@@ -6,6 +6,9 @@ use std::{sync::Arc, time::Duration};
 /// The period at which a task without work looks at the node's map again.
 pub(crate) const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// From this format version on, groups know `MarkFeeds` and `TraceDelivery`.
+pub(crate) const OWNERSHIP_FORMAT_VERSION: u32 = 10;
+
 /// The pace of the tasks. No guarantee depends on it.
 #[derive(Clone, Copy, Debug)]
 pub struct FeedConfig {
@@ -40,6 +43,11 @@ impl Default for FeedConfig {
 pub trait FeedClient {
     /// Executes a request on a node, within the usual timeout of a request.
     fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult>;
+
+    /// Returns whether requests of the format `_version` may be sent. Without an override, only the oldest ones are.
+    fn is_format_version_active(&self, _version: u32) -> bool {
+        false
+    }
 }
 
 /// A node that runs the tasks of feeds.

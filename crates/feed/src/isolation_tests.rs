@@ -1,18 +1,16 @@
 //! Delivers queues to owners of which some are slow or do not answer.
 
 use crate::dispatcher::dispatch_queues;
+use crate::virtual_clock::{TICK, VirtualClock};
 use crate::watermarks::tests::build_map;
 use crate::{FeedClient, FeedConfig, FeedHost};
 use bytes::Bytes;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::*;
-use futures_util::{FutureExt, future::poll_fn};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
-use std::task::{Poll, Waker};
 use std::{pin::pin, sync::Arc, time::Duration};
 
-const TICK: Duration = Duration::from_millis(5);
 const SOURCE_GROUP: GroupId = GroupId(100);
 /// The first byte of a key is the index of its route, and route N starts at the group N.
 const HEALTHY: u8 = 1;
@@ -22,8 +20,7 @@ const FAULTY: u8 = 2;
 #[derive(Default)]
 struct TestNode {
     map: Arc<ClusterMap>,
-    now: Cell<Duration>,
-    timers: RefCell<Vec<(Duration, Waker)>>,
+    clock: VirtualClock,
     queues: RefCell<BTreeMap<TableId, BTreeMap<Timestamp, FeedWrites>>>,
     last_sequence: Cell<u64>,
     moved_routes: RefCell<BTreeMap<u8, GroupId>>,
@@ -72,22 +69,12 @@ impl TestNode {
         self.applied_keys.borrow().contains(key)
     }
 
-    fn run_for(&self, dispatcher: &mut (impl Future<Output = ()> + Unpin), duration: Duration) {
-        for _ in 0..duration.as_millis() / TICK.as_millis() {
-            self.now.update(|now| now + TICK);
-            let due_timers = Vec::from_iter(self.timers.borrow_mut().extract_if(.., |(due, _)| *due <= self.now.get()));
-            due_timers.into_iter().for_each(|(_, waker)| waker.wake());
-            // One poll of a `FuturesUnordered` can leave ready futures.
-            (0..3).for_each(|_| assert_eq!((&mut *dispatcher).now_or_never(), None));
-        }
-    }
-
     /// Appends a record for `routes` every 10 ms for 30 s, and requires that each key of `HEALTHY` is applied in 100 ms.
     fn run_writes(&self, dispatcher: &mut (impl Future<Output = ()> + Unpin), records: &[&[u8]], size_bytes: usize) {
         let mut keys_by_step = Vec::new();
         for step_index in 0..3_000usize {
             keys_by_step.push(self.append_record(0, records[step_index % records.len()], size_bytes));
-            self.run_for(dispatcher, 2 * TICK);
+            self.clock.run_for(dispatcher, 2 * TICK);
             let due_keys = step_index.checked_sub(10).map_or(&[][..], |index| &keys_by_step[index]);
             assert!(due_keys.iter().all(|key| key[0] != HEALTHY || self.is_applied(key)), "step_index={step_index}");
         }
@@ -187,14 +174,7 @@ impl FeedHost for TestNode {
     }
 
     fn sleep_for(&self, duration: Duration) -> impl Future<Output = ()> {
-        let deadline = self.now.get() + duration;
-        poll_fn(move |context| {
-            if self.now.get() >= deadline {
-                return Poll::Ready(());
-            }
-            self.timers.borrow_mut().push((deadline, context.waker().clone()));
-            Poll::Pending
-        })
+        self.clock.sleep_for(duration)
     }
 }
 
@@ -207,7 +187,7 @@ fn test_unavailable_or_slow_owner_delays_no_key_of_another_owner() {
             node.set_latency(FAULTY, latency);
             node.run_writes(&mut dispatcher, records, 50_000);
             node.set_latency(FAULTY, TICK);
-            node.run_for(&mut dispatcher, Duration::from_secs(20));
+            node.clock.run_for(&mut dispatcher, Duration::from_secs(20));
             assert_eq!(node.count_records(), 0, "latency={latency:?}");
             assert_eq!(node.applied_count.get(), node.applied_keys.borrow().len(), "a value is applied twice");
         }
@@ -222,18 +202,18 @@ fn test_queues_of_an_unavailable_owner_keep_few_calls_and_reads() {
     node.set_latency(FAULTY, REQUEST_TIMEOUT);
     for _ in 0..20 {
         (0..QUEUE_COUNT).for_each(|feed_index| drop(node.append_record(feed_index, &[FAULTY], 100)));
-        node.run_for(&mut dispatcher, Duration::from_millis(300));
+        node.clock.run_for(&mut dispatcher, Duration::from_millis(300));
     }
-    node.run_for(&mut dispatcher, 2 * REQUEST_TIMEOUT);
+    node.clock.run_for(&mut dispatcher, 2 * REQUEST_TIMEOUT);
     node.read_count.set(0);
-    node.run_for(&mut dispatcher, Duration::from_secs(10));
+    node.clock.run_for(&mut dispatcher, Duration::from_secs(10));
     let (call_count, read_count) = (node.in_flight_count.get(), node.read_count.get());
     assert!(
         call_count <= 16 && read_count <= 4 * QUEUE_COUNT as usize,
         "call_count={call_count} read_count={read_count}"
     );
     node.set_latency(FAULTY, TICK);
-    node.run_for(&mut dispatcher, REQUEST_TIMEOUT + Duration::from_secs(1));
+    node.clock.run_for(&mut dispatcher, REQUEST_TIMEOUT + Duration::from_secs(1));
     assert_eq!(node.count_records(), 0);
 }
 
@@ -247,7 +227,7 @@ fn test_all_queues_together_keep_the_memory_limit_and_share_it() {
     for index in 0..100 * QUEUE_COUNT {
         node.append_record(index % QUEUE_COUNT, &routes, (256 << 10) / routes.len() + 1);
     }
-    node.run_for(&mut dispatcher, Duration::from_secs(20));
+    node.clock.run_for(&mut dispatcher, Duration::from_secs(20));
     let max_bytes = node.max_in_flight_bytes.get();
     assert!(max_bytes <= config.max_delivery_bytes, "max_bytes={max_bytes}");
     let record_counts = Vec::from_iter(node.queues.borrow().values().map(BTreeMap::len));
@@ -261,7 +241,7 @@ fn test_slow_owner_serves_the_oldest_records_of_every_busy_queue() {
     node.set_latency(FAULTY, Duration::from_secs(1));
     for _ in 0..1_000 {
         (0..20).for_each(|feed_index| drop(node.append_record(feed_index, &[FAULTY], 20_000)));
-        node.run_for(&mut dispatcher, 2 * TICK);
+        node.clock.run_for(&mut dispatcher, 2 * TICK);
     }
     let heads = Vec::from_iter(node.queues.borrow().values().map(|records| records.keys().next().unwrap().0));
     assert!(heads.iter().all(|&head| head > 20 * 30), "heads={heads:?}");
@@ -273,12 +253,12 @@ fn test_key_that_its_owner_always_refuses_delays_only_its_own_delivery() {
         let node = TestNode::new();
         let mut dispatcher = pin!(dispatch_queues(&node, FeedConfig::default()));
         node.refused_keys.borrow_mut().insert(node.append_record(0, &[HEALTHY], 100).remove(0), refusal_delay);
-        node.run_for(&mut dispatcher, Duration::from_secs(20));
+        node.clock.run_for(&mut dispatcher, Duration::from_secs(20));
         for _ in 0..1_000 {
             (0..3).for_each(|_| drop(node.append_record(0, &[HEALTHY], 20_000)));
-            node.run_for(&mut dispatcher, 2 * TICK);
+            node.clock.run_for(&mut dispatcher, 2 * TICK);
         }
-        node.run_for(&mut dispatcher, 3 * REQUEST_TIMEOUT);
+        node.clock.run_for(&mut dispatcher, 3 * REQUEST_TIMEOUT);
         // One further record shares the delivery of that key.
         assert_eq!(node.count_records(), 2, "refusal_delay={refusal_delay:?}");
     }
@@ -293,9 +273,9 @@ fn test_key_that_has_left_an_unavailable_owner_is_delivered() {
     node.moved_routes.borrow_mut().insert(MOVED, GroupId(FAULTY.into()));
     (0..100).for_each(|_| drop(node.append_record(0, &[FAULTY], 100_000)));
     let keys = node.append_record(0, &[MOVED], 100_000);
-    node.run_for(&mut dispatcher, Duration::from_secs(7));
+    node.clock.run_for(&mut dispatcher, Duration::from_secs(7));
     node.moved_routes.borrow_mut().clear();
-    node.run_for(&mut dispatcher, Duration::from_secs(10));
+    node.clock.run_for(&mut dispatcher, Duration::from_secs(10));
     assert!(node.is_applied(&keys[0]));
 }
 
@@ -311,11 +291,11 @@ fn test_every_record_is_applied_before_its_acknowledgment_under_random_failures(
             node.append_record(rng.u32(..3), &routes, 1 << rng.u8(..16));
             node.set_latency(rng.u8(1..5), [TICK, TICK, 30 * TICK, REQUEST_TIMEOUT][rng.usize(..4)]);
             node.moved_routes.borrow_mut().insert(rng.u8(1..5), GroupId(rng.u32(1..5)));
-            node.run_for(&mut dispatcher, rng.u32(..20) * TICK);
+            node.clock.run_for(&mut dispatcher, rng.u32(..20) * TICK);
         }
         node.failure_rng.take();
         node.latencies.take();
-        node.run_for(&mut dispatcher, 2 * REQUEST_TIMEOUT);
+        node.clock.run_for(&mut dispatcher, 2 * REQUEST_TIMEOUT);
         assert_eq!(node.count_records(), 0, "seed={seed}");
     }
 }

@@ -19,6 +19,8 @@ mod isolation_tests;
 mod queue_progress;
 mod reads;
 mod retention;
+#[cfg(test)]
+mod round_tests;
 mod shard_reader;
 mod spread_limiter;
 mod stream_table;
@@ -26,6 +28,8 @@ mod stream_table;
 mod stream_tests;
 mod table_owners;
 mod tasks;
+#[cfg(test)]
+mod virtual_clock;
 mod watermarks;
 
 pub use archive::objects::{ObjectClient, format_marker, format_marker_name};

@@ -2,8 +2,11 @@
 
 use crate::FeedClient;
 use crate::client::call_group;
-use coppicedb_model::{KeyRange, TableId};
+use crate::host::OWNERSHIP_FORMAT_VERSION;
+use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{FeedRequest, FeedResponse, GroupError, GroupId, Timestamp, Watermarks};
+use futures_util::future::try_join_all;
+use std::collections::BTreeSet;
 
 /// Each poll takes up to 250 ms.
 const MAX_POLL_COUNT: u64 = 20;
@@ -49,30 +52,73 @@ impl IndexAddress {
     ) -> Result<Watermarks, GroupError> {
         let mut ticket = None;
         for _ in 0..max_poll_count {
-            let request = FeedRequest::AwaitVisibility { feed_id: self.feed_id, ticket };
-            match call_group(client, Some(self.root_group_id), request).await? {
-                FeedResponse::Visibility { ticket, watermarks }
-                    if watermarks.visible >= ticket || watermarks.delivered > max_delivered =>
-                {
-                    return Ok(watermarks);
-                }
-                FeedResponse::Visibility { ticket: issued_ticket, .. } => ticket = Some(issued_ticket),
-                _ => return Err(GroupError::Unknown),
+            if let Some(watermarks) = self.poll_once(client, &mut ticket, max_delivered).await? {
+                return Ok(watermarks);
             }
         }
         Err(GroupError::Expired)
     }
 
+    /// Returns `None` after a timeout. The first poll sets `ticket`.
+    async fn poll_once(
+        self,
+        client: &impl FeedClient,
+        ticket: &mut Option<Timestamp>,
+        max_delivered: Timestamp,
+    ) -> Result<Option<Watermarks>, GroupError> {
+        let request = FeedRequest::AwaitVisibility { feed_id: self.feed_id, ticket: *ticket };
+        let response = call_group(client, Some(self.root_group_id), request).await?;
+        let FeedResponse::Visibility { ticket: issued_ticket, watermarks } = response else {
+            return Err(GroupError::Unknown);
+        };
+        let ticket = *ticket.insert(issued_ticket);
+        Ok((watermarks.visible >= ticket || watermarks.delivered > max_delivered).then_some(watermarks))
+    }
+
     /// Like [`Self::wait_for_writes`], for the writes to `item_range`. It usually needs only the owners of that range.
     pub async fn wait_for_range(self, client: &impl FeedClient, mut item_range: KeyRange) -> Result<(), GroupError> {
+        let (mut ticket, mut poll_count) = (None, 0);
         while !item_range.is_empty() {
-            let request = FeedRequest::AwaitDelivery { feed_id: self.feed_id, range: item_range.clone() };
-            match call_group(client, None, request).await? {
-                FeedResponse::Delivery(Some(next_key)) => item_range.start = next_key,
-                _ => return self.wait_for_writes(client).await.map(drop),
+            // Both waits alternate, because the watermarks stand still while any owner of the table is unavailable.
+            match self.confirm_first_keys(client, &item_range).await? {
+                Some(next_key) => item_range.start = next_key,
+                None if poll_count == MAX_POLL_COUNT => return Err(GroupError::Expired),
+                None if self.poll_once(client, &mut ticket, Timestamp(u64::MAX)).await?.is_some() => break,
+                None => poll_count += 1,
             }
         }
         Ok(())
+    }
+
+    /// Returns a key below which the index has the earlier writes to `item_range`, or `None` after a timeout.
+    async fn confirm_first_keys(
+        self,
+        client: &impl FeedClient,
+        item_range: &KeyRange,
+    ) -> Result<Option<Key>, GroupError> {
+        let (feed_id, mut range) = (self.feed_id, item_range.clone());
+        if !client.is_format_version_active(OWNERSHIP_FORMAT_VERSION) {
+            let response = call_group(client, None, FeedRequest::AwaitDelivery { feed_id, range }).await?;
+            return Ok(if let FeedResponse::Delivery(next_key) = response { next_key } else { None });
+        }
+        // The owner is first. An earlier owner then names its own earlier owners.
+        let (mut group_ids, mut named_ids) = (vec![None], BTreeSet::new());
+        while !group_ids.is_empty() {
+            let calls = group_ids.drain(..).map(|group_id| {
+                let is_earlier_owner = group_id.is_some();
+                call_group(
+                    client,
+                    group_id,
+                    FeedRequest::TraceDelivery { feed_id, range: range.clone(), is_earlier_owner },
+                )
+            });
+            for response in try_join_all(calls).await? {
+                let FeedResponse::TracedDelivery { next_key, earlier_owner_ids } = response else { return Ok(None) };
+                range.end = next_key;
+                group_ids.extend(earlier_owner_ids.into_iter().filter(|&id| named_ids.insert(id)).map(Some));
+            }
+        }
+        Ok(Some(range.end))
     }
 }
 

@@ -1,40 +1,97 @@
 //! Computes the watermarks of feeds from rounds of marks. It performs no I/O.
 
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClusterMap, FeedMark, FeedRecord, GroupId, Timestamp, Watermarks};
+use coppicedb_protocol::{
+    ClusterMap, FeedMark, FeedRecord, GroupId, GroupOwnership, RangeDigest, TableOwnership, Timestamp, Watermarks,
+};
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
 /// While delivery is stalled, further rounds replace the last one.
 const MAX_PENDING_ROUND_COUNT: usize = 64;
 
 pub(crate) type Marks = BTreeMap<GroupId, FeedMark>;
 
-/// The summary of one mark from every group that can own a key.
+/// The summary of one mark from every group that can own a key, or else from every group that one table needs.
 #[derive(Debug)]
 pub(crate) struct Round {
     lowest_feed_version: u64,
     lowest_sequence: Timestamp,
     highest_sequence: Timestamp,
     lowest_closed: Timestamp,
-    lowest_queue_heads: BTreeMap<TableId, Timestamp>,
+    lowest_queue_heads: Rc<BTreeMap<TableId, Timestamp>>,
+}
+
+fn collect_lowest_heads(marks: &Marks) -> Rc<BTreeMap<TableId, Timestamp>> {
+    let mut lowest_queue_heads = BTreeMap::new();
+    for (&feed_id, &head) in marks.values().flat_map(|mark| &mark.queue_heads) {
+        lowest_queue_heads.entry(feed_id).and_modify(|lowest| *lowest = head.min(*lowest)).or_insert(head);
+    }
+    Rc::new(lowest_queue_heads)
+}
+
+/// What the marks of a round show of one table.
+#[derive(Default)]
+struct TableMarks<'a> {
+    digest: RangeDigest,
+    /// Those of its owners and its earlier owners.
+    marks: Vec<&'a FeedMark>,
+    lacks_earlier_owner: bool,
 }
 
 impl Round {
-    /// Returns `None` if a key can have moved to a group without a mark. `map` is the map after the last mark.
-    pub(crate) fn from_marks(map: &ClusterMap, marks: &Marks) -> Option<Self> {
-        let is_map_current = marks.values().all(|mark| mark.map_version <= map.version);
-        let has_all_groups = map.iterate_active_data_groups().all(|group| marks.contains_key(&group.id));
-        let mut lowest_queue_heads = BTreeMap::new();
-        for (&feed_id, &head) in marks.values().flat_map(|mark| &mark.queue_heads) {
-            lowest_queue_heads.entry(feed_id).and_modify(|lowest| *lowest = head.min(*lowest)).or_insert(head);
-        }
-        (is_map_current && has_all_groups).then_some(Self {
-            lowest_feed_version: marks.values().map(|mark| mark.feed_version).min()?,
-            lowest_sequence: marks.values().map(|mark| mark.sequence).min()?,
-            highest_sequence: marks.values().map(|mark| mark.sequence).max()?,
-            lowest_closed: marks.values().map(|mark| mark.closed).min()?,
+    fn summarize_marks(
+        map: &ClusterMap,
+        marks: &[&FeedMark],
+        lowest_queue_heads: Rc<BTreeMap<TableId, Timestamp>>,
+    ) -> Option<Self> {
+        let is_map_current = marks.iter().all(|mark| mark.map_version <= map.version);
+        is_map_current.then_some(Self {
+            lowest_feed_version: marks.iter().map(|mark| mark.feed_version).min()?,
+            lowest_sequence: marks.iter().map(|mark| mark.sequence).min()?,
+            highest_sequence: marks.iter().map(|mark| mark.sequence).max()?,
+            lowest_closed: marks.iter().map(|mark| mark.closed).min()?,
             lowest_queue_heads,
         })
+    }
+
+    /// Returns `None` if a key can have moved to a group without a mark. `map` is the map after the last mark.
+    pub(crate) fn from_marks(map: &ClusterMap, marks: &Marks) -> Option<Self> {
+        let has_all_groups = map.iterate_active_data_groups().all(|group| marks.contains_key(&group.id));
+        has_all_groups
+            .then(|| Self::summarize_marks(map, &Vec::from_iter(marks.values()), collect_lowest_heads(marks)))?
+    }
+
+    /// Returns a round for each table that needs no group beside those in `ownership`.
+    ///
+    /// Each key of such a table had exactly one owner at that owner's mark, which bounds the key's intents and later
+    /// changes. An earlier change is applied, or is in the queue of that owner or of a chain of earlier owners.
+    pub(crate) fn list_table_rounds(
+        map: &ClusterMap,
+        marks: &Marks,
+        ownership: &BTreeMap<GroupId, GroupOwnership>,
+    ) -> Vec<(TableId, Self)> {
+        let mut tables: BTreeMap<TableId, TableMarks<'_>> = BTreeMap::new();
+        for (group_id, group_ownership) in ownership {
+            for (&table_id, TableOwnership { digest, earlier_owners }) in group_ownership {
+                let table = tables.entry(table_id).or_default();
+                table.digest.add_digest(*digest);
+                table.marks.push(&marks[group_id]);
+                for (source_id, &sequence) in earlier_owners {
+                    // A mark from before the migration would omit the records and the earlier owners of that range.
+                    let mark = marks.get(source_id).filter(|mark| mark.sequence > sequence);
+                    table.lacks_earlier_owner |= mark.is_none() || !ownership.contains_key(source_id);
+                    table.marks.extend(mark);
+                }
+            }
+        }
+        let lowest_queue_heads = collect_lowest_heads(marks);
+        let rounds = tables.into_iter().filter_map(|(table_id, table)| {
+            let has_all_keys = table.digest == RangeDigest::from_range(&table_id.get_range());
+            let marks = (has_all_keys && !table.lacks_earlier_owner).then_some(table.marks)?;
+            Some((table_id, Self::summarize_marks(map, &marks, lowest_queue_heads.clone())?))
+        });
+        rounds.collect()
     }
 }
 
@@ -129,10 +186,22 @@ impl WatermarkTracker {
         earlier_sequences: &BTreeMap<GroupId, Timestamp>,
     ) {
         self.feeds.retain(|&feed_id, _| map.feeds.get_feed(feed_id).is_some());
-        for feed in map.feeds.iterate_feeds() {
-            let ticket = earlier_sequences.get(&feed.source_group_id).copied();
-            self.feeds.entry(feed.id).or_default().record_round(feed, round, ticket.unwrap_or_default());
-        }
+        map.feeds.iterate_feeds().for_each(|feed| self.record_feed_round(feed, round, earlier_sequences));
+    }
+
+    /// Like [`Self::record_round`], for a round that holds at least for the table of `feed`.
+    pub(crate) fn record_feed_round(
+        &mut self,
+        feed: &FeedRecord,
+        round: &Round,
+        earlier_sequences: &BTreeMap<GroupId, Timestamp>,
+    ) {
+        let ticket = earlier_sequences.get(&feed.source_group_id).copied();
+        self.feeds.entry(feed.id).or_default().record_round(feed, round, ticket.unwrap_or_default());
+    }
+
+    pub(crate) fn get_watermarks(&self, feed_id: TableId) -> Option<Watermarks> {
+        Some(self.feeds.get(&feed_id)?.watermarks)
     }
 
     pub(crate) fn collect_watermarks(&self) -> BTreeMap<TableId, Watermarks> {
@@ -143,7 +212,7 @@ impl WatermarkTracker {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use coppicedb_model::{KeyAttribute, KeySchema, KeyType};
+    use coppicedb_model::{KeyAttribute, KeyRange, KeySchema, KeyType};
     use coppicedb_protocol::{FeedBarrier, FeedDefinition, FeedSchema, GroupRecord, StreamSchema, StreamViewType};
 
     const FEED: TableId = TableId(2);
@@ -236,6 +305,36 @@ pub(crate) mod tests {
         assert!(build_round(&build_map(3, None), [build_mark(1), build_mark(2)]).is_none());
         let with_newer_map = FeedMark { map_version: 10, ..build_mark(2) };
         assert!(build_round(&build_map(2, None), [build_mark(1), with_newer_map]).is_none());
+    }
+
+    #[test]
+    fn test_table_has_a_round_only_with_each_key_once_and_a_later_mark_of_each_earlier_owner() {
+        let (map, table_id) = (&build_map(5, None), TableId(1));
+        let middle = coppicedb_model::KeyPosition { table_id, hash: 7 }.to_boundary();
+        let (low, high) = table_id.get_range().split_at(&middle, coppicedb_model::Direction::Forward);
+        /// A group's range, and the id and the sequence of an earlier owner.
+        type Part<'a> = (Option<&'a KeyRange>, Option<(u32, u64)>);
+        // Group 4 is silent, and group N has the sequence 10 N.
+        let find_sequences = |parts: [Part<'_>; 3]| {
+            let marks = (1..=3).map(|id| (GroupId(id), build_mark(10 * u64::from(id)))).collect();
+            let ownership = (1..).map(GroupId).zip(parts).map(|(group_id, (range, source))| {
+                let earlier_owners =
+                    source.map(|(id, sequence)| (GroupId(id), Timestamp(sequence))).into_iter().collect();
+                let table =
+                    TableOwnership { digest: range.map(RangeDigest::from_range).unwrap_or_default(), earlier_owners };
+                (group_id, [(table_id, table)].into_iter().filter(|_| range.is_some() || source.is_some()).collect())
+            });
+            let (_, round) = Round::list_table_rounds(map, &marks, &ownership.collect()).pop()?;
+            Some((round.lowest_sequence.0, round.highest_sequence.0))
+        };
+        let (low, high, nothing) = (Some(&low), Some(&high), (None, None));
+        assert_eq!(find_sequences([nothing, (low, None), (high, None)]), Some((20, 30)));
+        assert_eq!(find_sequences([nothing, (low, None), nothing]), None);
+        assert_eq!(find_sequences([(low, None), (low, None), (high, None)]), None);
+        assert_eq!(find_sequences([nothing, (low, Some((1, 9))), (high, None)]), Some((10, 30)));
+        assert_eq!(find_sequences([nothing, (low, Some((1, 10))), (high, None)]), None);
+        assert_eq!(find_sequences([nothing, (low, Some((4, 1))), (high, None)]), None);
+        assert_eq!(find_sequences([(None, Some((4, 1))), (low, Some((1, 9))), (high, None)]), None);
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ValidationError, format_excerpt};
-use crate::key::split_key;
+use crate::key::{get_hash_prefix, split_key};
 use crate::node::tag;
 use crate::schema::{KeyTerm, MAX_HASH_KEY_BYTES, MAX_SORT_KEY_BYTES, validate_query_filter};
 use crate::value::format_scalar;
@@ -234,6 +234,23 @@ impl IndexSchema {
         let mut terms = key_condition.collect_conjuncts().into_iter().filter_map(|node| KeyTerm::from_node(node).ok());
         let term = terms.find(|term| term.name == self.hash_attributes[0].name.as_bytes())?;
         Some(KeyRange::from_prefix(&build_key(table_id, term.value.payload, &[])))
+    }
+
+    /// Returns a key of `index_id` with the hash key of the entries of all items in `item_range`, if the index has the
+    /// hash key of `table_schema` and the range has only one.
+    pub fn build_local_hash_prefix(
+        &self,
+        index_id: TableId,
+        table_schema: &KeySchema,
+        item_range: &KeyRange,
+    ) -> Option<Key> {
+        let (hash_key, _) = split_key(&item_range.start)?;
+        let has_one_hash_key = item_range.end <= KeyRange::from_prefix(get_hash_prefix(&item_range.start)).end;
+        (has_one_hash_key && self.hash_attributes == std::slice::from_ref(&table_schema.hash_key)).then(|| {
+            let mut encoded = Vec::new();
+            append_terminated(hash_key, &mut encoded);
+            build_key(index_id, &encoded, &[])
+        })
     }
 
     /// Returns the key in the table `index_id` of the entry of `item`, whose own key is `item_key`. An item without

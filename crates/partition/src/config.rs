@@ -79,6 +79,8 @@ pub struct PartitionConfig {
     pub max_fill_backlog_bytes: u64,
     /// The least time for which a tombstone stays after its feed's `delivered` watermark has passed it.
     pub tombstone_delay: Duration,
+    /// The memory of the group's lists of tombstones. Scans find those that do not fit.
+    pub max_tombstone_list_bytes: usize,
 }
 
 impl Default for PartitionConfig {
@@ -103,6 +105,7 @@ impl Default for PartitionConfig {
             max_feed_queue_bytes: 256 << 20,
             max_fill_backlog_bytes: 8 << 20,
             tombstone_delay: Duration::from_secs(10),
+            max_tombstone_list_bytes: 32 << 20,
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::tree::{LeafRecord, Tree};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
     AttemptId, GroupLoad, GroupResponse, Inspection, InspectionRequest, LeaderContext, MonotonicTime, PartitionKind,
-    PartitionView, StreamLoad, get_encoded_bytes,
+    PartitionView, StreamLoad, StreamPosition, StreamSeries, get_encoded_bytes,
 };
 use std::collections::BTreeMap;
 
@@ -53,6 +53,9 @@ pub(crate) fn measure_leaves(tree: &Tree, migrations: &Migrations) -> GroupLoad 
     load
 }
 
+/// The bytes per second of the samples that each generation stores, even without a record.
+const SAMPLE_BYTE_RATE: f64 = 27.0;
+
 /// Returns [`GroupLoad::stream_loads`].
 pub(crate) fn measure_streams(group: &Group) -> Vec<StreamLoad> {
     let loads = group.feeds.get_stream_ids().iter().filter_map(|&feed_id| {
@@ -62,7 +65,10 @@ pub(crate) fn measure_streams(group: &Group) -> Vec<StreamLoad> {
             let byte_rate = record_rate * size_bytes as f64 / leaf.record.shape.usage.item_count.max(1) as f64;
             StreamLoad { feed_id, size_bytes, record_rate, byte_rate }
         });
-        parts.reduce(StreamLoad::add_part)
+        let load = parts.reduce(StreamLoad::add_part)?;
+        let sample_key = StreamSeries::SamplesByAge.build_key(feed_id, StreamPosition::MAX);
+        let sample_byte_rate = if group.tree.leaves.get(&sample_key).is_some() { SAMPLE_BYTE_RATE } else { 0.0 };
+        Some(StreamLoad { byte_rate: load.byte_rate + sample_byte_rate, ..load })
     });
     loads.collect()
 }

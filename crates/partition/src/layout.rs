@@ -51,6 +51,7 @@ pub(crate) enum RecordKind {
     FeedQueue = 26,
     FeedFloor = 27,
     FeedArrival = 28,
+    FeedSource = 29,
 }
 
 impl RecordKind {

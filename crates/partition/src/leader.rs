@@ -100,6 +100,11 @@ impl PartitionLeader {
         self.group.feeds.list_backlogs()
     }
 
+    /// Returns the memory of the lists of tombstones that wait for their purge.
+    pub fn get_tombstone_list_bytes(&self) -> usize {
+        self.group.feeds.get_tombstone_bytes()
+    }
+
     /// Returns the queues that can have records.
     pub fn iterate_feed_queues(&self) -> impl Iterator<Item = coppicedb_protocol::FeedQueueState> {
         self.group.feeds.iterate_queue_states()
@@ -150,6 +155,7 @@ impl PartitionLeader {
         self.group.change_log.free_stopped_or_oversized_log(context.store, elapsed_ms, context.map);
         self.group.records.expire_records(context, &mut self.group.state);
         self.group.feeds.drop_deleted_feeds(context);
+        self.group.feeds.delete_delivered_arrivals(context);
         self.group.purge_tombstones(context);
     }
 

@@ -77,13 +77,15 @@ pub(crate) struct Leaf {
     pub(crate) traffic: Traffic,
     /// The usage in the stored record, which lags by a bounded amount.
     pub(crate) saved_usage: Usage,
+    /// The usage was loaded, so it lacks the changes that earlier leaders had not saved.
+    pub(crate) is_usage_inherited: bool,
     /// `None` until time to live scans the leaf under this leader.
     pub(crate) expiry_bound: Option<ExpiryBound>,
 }
 
 impl Leaf {
     fn new(record: LeafRecord, traffic: Traffic) -> Self {
-        Self { saved_usage: record.shape.usage, record, traffic, expiry_bound: None }
+        Self { saved_usage: record.shape.usage, record, traffic, is_usage_inherited: false, expiry_bound: None }
     }
 
     pub(crate) fn get_table_id(&self) -> TableId {
@@ -145,7 +147,8 @@ impl Tree {
     pub(crate) fn add_stored_record(&mut self, key: &[u8], value: &[u8], now: MonotonicTime) {
         if key[0] == RecordKind::Leaf as u8 {
             let record: LeafRecord = decode_stored(value);
-            self.leaves.insert(record.shape.range.clone(), Leaf::new(record, Traffic::new(now)));
+            let range = record.shape.range.clone();
+            self.leaves.insert(range, Leaf { is_usage_inherited: true, ..Leaf::new(record, Traffic::new(now)) });
         } else {
             let route: Route = decode_stored(value);
             self.departures.insert(route.range, (route.group_id, route.generation));

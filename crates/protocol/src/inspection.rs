@@ -92,7 +92,7 @@ pub struct StreamLoad {
     pub size_bytes: u64,
     /// New records per second.
     pub record_rate: f64,
-    /// Their bytes per second.
+    /// Their bytes per second, and those of the samples.
     pub byte_rate: f64,
 }
 

@@ -47,6 +47,7 @@ pub(crate) fn find_table(request: &GroupRequest) -> Option<TableId> {
         GroupRequest::Feed(request)
             if let FeedRequest::GetWatermarks { feed_id }
             | FeedRequest::AwaitVisibility { feed_id, .. }
+            | FeedRequest::TraceDelivery { feed_id, .. }
             | FeedRequest::AwaitDelivery { feed_id, .. } = **request =>
         {
             return Some(feed_id);

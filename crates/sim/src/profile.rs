@@ -215,6 +215,7 @@ fn generate_partition_config(rng: &mut Rng, has_frozen_clocks: bool, has_small_q
         max_feed_queue_bytes: if has_small_queues { 5_000 } else { defaults.max_feed_queue_bytes },
         max_fill_backlog_bytes: choose_magnitude(&mut rng.clone(), 20e3..8e6) as u64,
         tombstone_delay: choose_duration(&mut rng.clone(), 10.0..1e3),
+        max_tombstone_list_bytes: choose_magnitude(&mut rng.clone(), 100.0..1e6) as usize,
     }
 }
 

@@ -123,6 +123,10 @@ impl<B: Backend> FeedClient for Call<'_, B> {
     fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
         self.server.backend.execute_until(request, self.get_read_deadline())
     }
+
+    fn is_format_version_active(&self, version: u32) -> bool {
+        self.server.backend.is_format_version_active(version)
+    }
 }
 
 impl<B: Backend> Call<'_, B> {

@@ -15,6 +15,10 @@ impl FeedClient for NodeBackend {
     fn execute_request(&self, request: ClientRequest) -> impl Future<Output = ClientResult> {
         self.execute(request)
     }
+
+    fn is_format_version_active(&self, version: u32) -> bool {
+        Backend::is_format_version_active(self, version)
+    }
 }
 
 impl FeedHost for NodeBackend {

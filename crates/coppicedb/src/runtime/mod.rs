@@ -326,6 +326,8 @@ async fn serve_until_signal(
 
 /// A logged item is in memory several times: in its entry, the write buffer and the queues to both followers.
 const PENDING_UPDATE_MEMORY_DIVISOR: u64 = 32;
+/// For each group. The item cache gives up what the lists of tombstones take.
+const TOMBSTONE_MEMORY_DIVISOR: u64 = 32;
 /// A shard leads several groups, whose leaves may take about a tenth of its memory.
 const MEMORY_BYTES_PER_LEAF: u64 = 64 << 10;
 
@@ -349,6 +351,7 @@ fn build_node_config(options: &NodeOptions, addresses: &NodeAddresses, memory_by
     config.planner.spawn_job = |job| drop(tokio::task::spawn_blocking(job));
     config.memory_bytes = memory_bytes;
     config.partition.max_pending_update_bytes = (memory_bytes / PENDING_UPDATE_MEMORY_DIVISOR) as usize;
+    config.partition.max_tombstone_list_bytes = (memory_bytes / TOMBSTONE_MEMORY_DIVISOR) as usize;
     config.partition.max_leaf_count =
         config.partition.max_leaf_count.min((memory_bytes / MEMORY_BYTES_PER_LEAF) as usize);
     config.settings = options.shared.build_cluster_settings();

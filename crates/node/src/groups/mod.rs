@@ -119,8 +119,8 @@ impl LedGroups {
         self.iterate_partition_leaders().flat_map(|(_, _, partition)| partition.measure_record_indexes())
     }
 
-    /// Divides `max_index_bytes` equally among all records, and takes the memory of those indexes and of the leaves
-    /// from the item cache.
+    /// Divides `max_index_bytes` equally among all records, and takes the memory of those indexes, of the leaves
+    /// and of the lists of tombstones from the item cache.
     pub fn account_for_records(&mut self, host: &mut ReplicaHost) {
         let record_count: usize = self.iterate_index_sizes().map(|size| size.record_count).sum();
         for leadership in self.leaderships.values_mut() {
@@ -131,7 +131,9 @@ impl LedGroups {
         let memory_bytes: usize = self.iterate_index_sizes().map(|size| size.memory_bytes).sum();
         let tree_bytes: usize =
             self.iterate_partition_leaders().map(|(_, _, leader)| leader.estimate_tree_bytes()).sum();
-        host.get_storage_mut().set_reserved_cache_bytes((memory_bytes + tree_bytes) as u64);
+        let tombstone_bytes: usize =
+            self.iterate_partition_leaders().map(|(_, _, leader)| leader.get_tombstone_list_bytes()).sum();
+        host.get_storage_mut().set_reserved_cache_bytes((memory_bytes + tree_bytes + tombstone_bytes) as u64);
     }
 
     pub fn set_expiry_permit(&mut self, permit: ExpiryPermit) {

@@ -3,26 +3,33 @@
 //! Invariant: once a request was executed under a feed version, no later owner of its keys serves them with an older
 //! map. The version is stored, and each handoff carries it.
 
+mod arrivals;
 mod queue;
+mod queued_hashes;
 pub(crate) mod shared_items;
 mod tombstones;
 
 pub(crate) use queue::build_queue_range;
+pub(crate) use queued_hashes::RecordHash;
 
 use crate::layout::RecordKind;
-use coppicedb_model::{Key, TableId};
+use crate::tree::Tree;
+use arrivals::Arrivals;
+use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    ClusterMap, FeedBacklog, FeedQueueState, FeedWrites, GroupStore, LeaderContext, MonotonicTime, Timestamp,
-    Watermarks,
+    ClusterMap, FeedBacklog, FeedQueueState, FeedWrites, GroupId, GroupOwnership, GroupStore, LeaderContext,
+    MonotonicTime, RangeDigest, TableOwnership, Timestamp, Watermarks,
 };
 use queue::FeedQueue;
 use serde::{Deserialize, Serialize};
 use shared_items::HolderSweep;
 use std::{collections::BTreeMap, time::Duration};
-use tombstones::Tombstones;
+use tombstones::{Tombstones, measure_element};
 
 /// After this long without a mark, a node of a higher rank runs the rounds.
 const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// It grows by this for each group, because rounds do.
+const COORDINATOR_TIMEOUT_PER_GROUP: Duration = Duration::from_millis(2);
 /// Rounds stay fast for this long after a request has waited for one.
 const READER_TIMEOUT: Duration = Duration::from_secs(1);
 /// While the disk is full, one mark in this interval logs its sequence.
@@ -38,13 +45,19 @@ pub(crate) struct FeedHandoff {
 
 pub(crate) struct Feeds {
     feed_version: u64,
-    /// At least the sequence of every change that an earlier owner of the group's keys has queued.
-    arrival_sequence: Timestamp,
+    arrivals: Arrivals,
     /// The sequence of the latest record or mark.
     latest_sequence: Timestamp,
     queues: BTreeMap<TableId, FeedQueue>,
     holder_sweep: HolderSweep,
     tombstones: BTreeMap<TableId, Tombstones>,
+    /// The memory of all their lists.
+    tombstone_bytes: usize,
+    /// Scans are scheduled for the tombstones of earlier leaders.
+    has_scheduled_scans: bool,
+    /// The scans of the feeds take turns, and that of this feed or a later one is next.
+    scanned_feed_id: TableId,
+    pub(crate) next_scan_at: MonotonicTime,
     watermarks: BTreeMap<TableId, Watermarks>,
     /// The time of the latest mark, by the rank of its sender.
     mark_times: BTreeMap<u8, MonotonicTime>,
@@ -60,11 +73,15 @@ impl Feeds {
     pub(crate) fn load(store: &mut dyn GroupStore) -> Self {
         Self {
             feed_version: RecordKind::FeedVersion.load_records(store).pop().unwrap_or(0),
-            arrival_sequence: RecordKind::FeedArrival.load_records(store).pop().unwrap_or_default(),
+            arrivals: Arrivals::load(store),
             latest_sequence: Timestamp::default(),
             queues: FeedQueue::load_all(store),
             holder_sweep: HolderSweep::new(),
             tombstones: Tombstones::load_all(store),
+            tombstone_bytes: 0,
+            has_scheduled_scans: false,
+            scanned_feed_id: TableId(0),
+            next_scan_at: MonotonicTime::default(),
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
             full_disk_marked_at: None,
@@ -131,6 +148,49 @@ impl Feeds {
         self.tombstones.entry(feed_id).or_insert_with(|| Tombstones::new(feed_id, Timestamp::default()))
     }
 
+    pub(crate) fn get_tombstone_bytes(&self) -> usize {
+        self.tombstone_bytes
+    }
+
+    /// Lists the tombstone at `key`, or leaves it to a scan if the lists of all feeds would exceed `max_bytes`.
+    pub(crate) fn list_tombstone(&mut self, version: Timestamp, key: &[u8], max_bytes: usize) {
+        let total_bytes = self.tombstone_bytes + measure_element(key);
+        let tombstones = self.open_tombstones(TableId::from_key(key));
+        if total_bytes > max_bytes {
+            tombstones.omit_tombstone(version);
+        } else if tombstones.list_tombstone(version, key) {
+            self.tombstone_bytes = total_bytes;
+        }
+    }
+
+    /// Once for each leader, schedules a scan of each index that has one of `ranges`.
+    pub(crate) fn schedule_scans<'r>(&mut self, map: &ClusterMap, ranges: impl Iterator<Item = &'r KeyRange>) {
+        if self.has_scheduled_scans || map.is_unconfirmed || map.version < self.feed_version {
+            return;
+        }
+        self.has_scheduled_scans = true;
+        let feeds = ranges.filter_map(|range| map.feeds.get_feed(TableId::from_key(&range.start)));
+        feeds
+            .filter(|feed| feed.get_stream().is_none())
+            .for_each(|feed| self.open_tombstones(feed.id).omit_earlier_tombstones());
+    }
+
+    /// Returns the next range of the scan whose turn it is.
+    pub(crate) fn find_unscanned_range(&mut self, map: &ClusterMap, rng: &mut fastrand::Rng) -> Option<KeyRange> {
+        let range = [self.scanned_feed_id, TableId(0)].into_iter().find_map(|first_id| {
+            let mut feeds = self.tombstones.range_mut(first_id..).filter(|(id, _)| map.feeds.get_feed(**id).is_some());
+            feeds.find_map(|(_, tombstones)| tombstones.find_unscanned_range(rng))
+        })?;
+        self.scanned_feed_id = TableId::from_key(&range.start);
+        Some(range)
+    }
+
+    /// The scan has read the range of [`Self::find_unscanned_range`] up to `next_key`, which ends its turn.
+    pub(crate) fn advance_scan(&mut self, next_key: Key) {
+        self.open_tombstones(self.scanned_feed_id).advance_scan(next_key);
+        self.scanned_feed_id.0 += 1;
+    }
+
     /// See [`coppicedb_protocol::FeedMark::queue_heads`].
     pub(crate) fn collect_queue_heads(&self) -> BTreeMap<TableId, Timestamp> {
         self.queues.iter().filter_map(|(&feed_id, queue)| Some((feed_id, queue.get_head()?))).collect()
@@ -147,14 +207,57 @@ impl Feeds {
         sizes.find(|&(_, size_bytes)| size_bytes > max_bytes)
     }
 
-    /// Returns whether the queue of `feed_id` has no record up to `sequence`.
-    pub(crate) fn is_delivered(&self, feed_id: TableId, sequence: Timestamp) -> bool {
-        self.queues.get(&feed_id).and_then(FeedQueue::get_head).is_none_or(|head| head >= sequence)
+    /// Returns whether the queue of `feed_id` has no record up to `sequence` with `hash`, or none at all if that is `None`.
+    pub(crate) fn is_delivered(&self, feed_id: TableId, sequence: Timestamp, hash: Option<RecordHash>) -> bool {
+        !self.queues.get(&feed_id).is_some_and(|queue| queue.can_have_record(sequence, hash))
     }
 
-    /// Returns whether the earlier owners of the group's keys are known to have delivered their records to `feed_id`.
-    pub(crate) fn are_arrivals_delivered(&self, feed_id: TableId) -> bool {
-        self.get_watermarks(feed_id).delivered >= self.arrival_sequence
+    /// Returns the earlier owners of keys of `table_id` that can have records for `feed_id`, or `None` if one is unknown.
+    pub(crate) fn list_earlier_owners(&self, table_id: TableId, feed_id: TableId) -> Option<Vec<GroupId>> {
+        let delivered = self.get_watermarks(feed_id).delivered;
+        let sources = self.arrivals.get_sources().get(&table_id).into_iter().flatten();
+        let source_ids = sources.filter(|(_, sequence)| **sequence > delivered).map(|(&source_id, _)| source_id);
+        (self.arrivals.get_anonymous_sequence() <= Some(delivered)).then(|| source_ids.collect())
+    }
+
+    /// See [`coppicedb_protocol::MarkDetails::ownership`].
+    pub(crate) fn collect_ownership(&self, map: &ClusterMap, tree: &Tree) -> Option<GroupOwnership> {
+        if self.arrivals.get_anonymous_sequence().is_some() {
+            return None;
+        }
+        let build_entry = |(&table_id, sources): (&TableId, &BTreeMap<_, _>)| {
+            (table_id, TableOwnership { earlier_owners: sources.clone(), ..TableOwnership::default() })
+        };
+        let mut ownership: GroupOwnership = self.arrivals.get_sources().iter().map(build_entry).collect();
+        for (range, _) in tree.leaves.iter().filter(|(range, _)| map.feeds.is_captured_key(&range.start)) {
+            ownership
+                .entry(TableId::from_key(&range.start))
+                .or_default()
+                .digest
+                .add_digest(RangeDigest::from_range(range));
+        }
+        Some(ownership)
+    }
+
+    /// See [`coppicedb_protocol::MarkDetails::awaited_feed_ids`].
+    pub(crate) fn list_awaited_feeds(&self, map: &ClusterMap) -> Vec<TableId> {
+        if self.arrivals.get_anonymous_sequence().is_some() {
+            return map.feeds.iterate_feeds().map(|feed| feed.id).collect();
+        }
+        let arrived_feeds =
+            self.arrivals.get_sources().keys().flat_map(|&table_id| map.feeds.iterate_table_feeds(table_id));
+        let purged_feeds = self.tombstones.iter().filter(|(_, tombstones)| tombstones.needs_watermark());
+        arrived_feeds.map(|feed| feed.id).chain(purged_feeds.map(|(&feed_id, _)| feed_id)).collect()
+    }
+
+    pub(crate) fn delete_delivered_arrivals(&mut self, context: &mut LeaderContext<'_>) {
+        if context.map.is_unconfirmed || context.map.version < self.feed_version || !context.can_free_space() {
+            return;
+        }
+        self.arrivals.delete_delivered_arrivals(context, |feed, sequence| {
+            let last_sequence = feed.get_end_sequence().map_or(sequence, |end| end.min(sequence));
+            self.watermarks.get(&feed.id).is_some_and(|watermarks| watermarks.delivered >= last_sequence)
+        });
     }
 
     pub(crate) fn record_reader(&mut self, now: MonotonicTime) {
@@ -185,8 +288,9 @@ impl Feeds {
         is_due
     }
 
-    pub(crate) fn is_outranked(&self, now: MonotonicTime, rank: u8) -> bool {
-        self.mark_times.range(..rank).any(|(_, &time)| now - time < COORDINATOR_TIMEOUT)
+    pub(crate) fn is_outranked(&self, map: &ClusterMap, now: MonotonicTime, rank: u8) -> bool {
+        let timeout = COORDINATOR_TIMEOUT + COORDINATOR_TIMEOUT_PER_GROUP * map.groups.len() as u32;
+        self.mark_times.range(..rank).any(|(_, &time)| now - time < timeout)
     }
 
     /// Removes and returns up to `max_count` listed tombstones that `delivered` has passed at least `delay` ago.
@@ -203,6 +307,7 @@ impl Feeds {
             let remaining_count = max_count - due_tombstones.len();
             due_tombstones.extend(std::iter::from_fn(|| tombstones.pop_due_tombstone()).take(remaining_count));
         }
+        self.tombstone_bytes -= due_tombstones.iter().map(|(_, key)| measure_element(key)).sum::<usize>();
         due_tombstones
     }
 
@@ -217,15 +322,15 @@ impl Feeds {
         &mut self,
         context: &mut LeaderContext<'_>,
         table_id: TableId,
+        source_id: GroupId,
         handoff: FeedHandoff,
         high_water: Timestamp,
     ) {
+        if context.map.feeds.iterate_table_feeds(table_id).next().is_some() {
+            self.arrivals.record_arrival(context, table_id, source_id, high_water);
+        }
         let store = &mut *context.store;
         self.raise_version(store, handoff.feed_version);
-        if context.map.feeds.iterate_table_feeds(table_id).next().is_some() && high_water > self.arrival_sequence {
-            self.arrival_sequence = high_water;
-            RecordKind::FeedArrival.put_record(store, &[], &high_water);
-        }
         if let Some(floor) = handoff.floor {
             self.open_tombstones(table_id).raise_floor(store, floor);
         }
@@ -247,6 +352,7 @@ impl Feeds {
             self.holder_sweep.run_step(context.store, |feed_id| self.queues.contains_key(&feed_id));
         }
         for (_, tombstones) in self.tombstones.extract_if(.., |&feed_id, _| map.is_table_deleted(feed_id)) {
+            self.tombstone_bytes -= tombstones.get_listed_bytes();
             tombstones.delete_floor(context.store);
         }
         self.watermarks.retain(|&feed_id, _| !map.is_table_dropped(feed_id));

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a record is removed only by its acknowledgment, or by the deletion of its feed.
 
+use super::queued_hashes::{QueuedHashes, RecordHash};
 use super::shared_items::{MIN_SHARED_BYTES, get_referenced_bytes, release_shared_item};
 use crate::layout::{FEED_QUEUES, RecordKind};
 use coppicedb_model::{Direction, Key, KeyPosition, KeyRange, POSITION_BYTES, TableId, get_next_key};
@@ -22,25 +23,26 @@ const MAX_TAIL_RECORD_COUNT: usize = 4_096;
 /// Invariant: it lists every record with a sequence above `after`, and no other.
 struct QueueTail {
     after: Timestamp,
-    /// The sequence and the size of each record, in ascending order.
-    records: VecDeque<(Timestamp, usize)>,
+    /// The sequence, the size and the hash of each record, in ascending order.
+    records: VecDeque<(Timestamp, u32, RecordHash)>,
 }
 
 impl QueueTail {
-    fn push_record(&mut self, sequence: Timestamp, size_bytes: usize) {
+    /// Returns the hash of the record that has left the tail in exchange.
+    fn push_record(&mut self, sequence: Timestamp, size_bytes: usize, hash: RecordHash) -> Option<RecordHash> {
         self.after = self.after.min(Timestamp(sequence.0 - 1));
-        if self.records.len() == MAX_TAIL_RECORD_COUNT
-            && let Some((first_sequence, _)) = self.records.pop_front()
-        {
-            self.after = first_sequence;
-        }
-        self.records.push_back((sequence, size_bytes));
+        let is_full = self.records.len() == MAX_TAIL_RECORD_COUNT;
+        let first = self.records.pop_front_if(|_| is_full);
+        self.records.push_back((sequence, size_bytes as u32, hash));
+        let (first_sequence, _, first_hash) = first?;
+        self.after = first_sequence;
+        Some(first_hash)
     }
 
     /// Removes the record `sequence` and returns its size, if it is listed.
     fn remove_record(&mut self, sequence: Timestamp) -> Option<usize> {
-        let index = self.records.binary_search_by_key(&sequence, |&(listed, _)| listed).ok()?;
-        self.records.remove(index).map(|(_, size_bytes)| size_bytes)
+        let index = self.records.binary_search_by_key(&sequence, |record| record.0).ok()?;
+        self.records.remove(index).map(|(_, size_bytes, _)| size_bytes as usize)
     }
 }
 
@@ -64,6 +66,10 @@ pub(crate) struct FeedQueue {
     saved_bytes: Option<u64>,
     is_known_empty: bool,
     tail: QueueTail,
+    /// Of the records before the tail, up to `uncounted_after`.
+    older_hashes: QueuedHashes,
+    /// Under a new leader, the sequence up to which reads have passed the records before the tail.
+    uncounted_after: Option<Timestamp>,
 }
 
 fn build_queue_key(feed_id: TableId, sequence: Timestamp) -> Key {
@@ -93,7 +99,8 @@ pub(crate) fn build_queue_range(feed_id: TableId, after: Timestamp, through: Tim
 impl FeedQueue {
     pub(super) fn new(feed_id: TableId) -> Self {
         let record = QueueRecord { feed_id, size_bytes: 0, head: Timestamp::default() };
-        Self { record, saved_bytes: None, is_known_empty: true, tail: QueueTail::default() }
+        let (tail, older_hashes) = Default::default();
+        Self { record, saved_bytes: None, is_known_empty: true, tail, older_hashes, uncounted_after: None }
     }
 
     pub(super) fn load_all(store: &mut dyn GroupStore) -> BTreeMap<TableId, Self> {
@@ -104,9 +111,11 @@ impl FeedQueue {
                     record.feed_id,
                     Self {
                         saved_bytes: Some(record.size_bytes),
+                        uncounted_after: Some(record.head),
                         record,
                         is_known_empty: false,
                         tail: QueueTail::default(),
+                        older_hashes: QueuedHashes::default(),
                     },
                 )
             })
@@ -143,7 +152,8 @@ impl FeedQueue {
         let value = encode(writes);
         let size_bytes = measure_record(&value, writes);
         self.record.size_bytes += size_bytes as u64;
-        self.tail.push_record(sequence, size_bytes);
+        let older_hash = self.tail.push_record(sequence, size_bytes, RecordHash::from_writes(writes));
+        older_hash.filter(|_| self.uncounted_after.is_none()).inspect(|&hash| self.older_hashes.add_hash(hash));
         store.write(Effect::Insert { column: FEED_QUEUES, key: build_queue_key(self.record.feed_id, sequence), value });
         if self.saved_bytes.is_none_or(|saved_bytes| self.record.size_bytes > saved_bytes + MAX_UNSAVED_BYTES) {
             self.save(store);
@@ -172,7 +182,33 @@ impl FeedQueue {
             });
             batch.paused_at = batch.paused_at.or(pause_key.map(|key| compute_sequence_before(&key)));
         }
+        self.count_older_records(&batch, after, through);
         batch
+    }
+
+    /// Adds the records of `batch` to `older_hashes`, if its read has started at or below `uncounted_after`.
+    fn count_older_records(&mut self, batch: &QueueBatch, after: Timestamp, through: Timestamp) {
+        let Some(counted) = self.uncounted_after.filter(|&counted| after <= counted.max(self.record.head)) else {
+            return;
+        };
+        for (_, writes) in
+            batch.records.iter().filter(|(sequence, _)| counted < *sequence && *sequence <= self.tail.after)
+        {
+            self.older_hashes.add_hash(RecordHash::from_writes(writes));
+        }
+        self.uncounted_after =
+            Some(counted.max(batch.paused_at.unwrap_or(through))).filter(|&end| end < self.tail.after);
+    }
+
+    /// Returns whether a record up to `sequence` can have a key with `hash`, or any key if that is `None`.
+    pub(super) fn can_have_record(&self, sequence: Timestamp, hash: Option<RecordHash>) -> bool {
+        let can_match = |hash| {
+            let mut tail_records = self.tail.records.iter().take_while(|record| record.0 <= sequence);
+            self.uncounted_after.is_some()
+                || self.older_hashes.can_contain(hash)
+                || tail_records.any(|(_, _, record_hash)| record_hash.can_match(hash))
+        };
+        self.get_head().is_some_and(|head| head < sequence) && hash.is_none_or(can_match)
     }
 
     pub(crate) fn remove_records(&mut self, store: &mut dyn GroupStore, sequences: &[Timestamp]) {
@@ -181,7 +217,13 @@ impl FeedQueue {
             let size_bytes = if sequence > self.tail.after {
                 self.tail.remove_record(sequence)
             } else {
-                store.get(FEED_QUEUES, &key).map(|value| measure_record(&value, &decode_stored(&value)))
+                store.get(FEED_QUEUES, &key).map(|value| {
+                    let writes = decode_stored(&value);
+                    if self.uncounted_after.is_none_or(|counted| sequence <= counted) {
+                        self.older_hashes.remove_hash(RecordHash::from_writes(&writes));
+                    }
+                    measure_record(&value, &writes)
+                })
             };
             if let Some(size_bytes) = size_bytes {
                 self.record.size_bytes = self.record.size_bytes.saturating_sub(size_bytes as u64);
@@ -198,13 +240,13 @@ impl FeedQueue {
     /// Moves the head towards the first record, as far as the work of one turn allows.
     fn advance_head(&mut self, store: &mut dyn GroupStore) {
         let head = if self.record.head >= self.tail.after {
-            self.tail.records.front().map(|(sequence, _)| Timestamp(sequence.0 - 1))
+            self.tail.records.front().map(|(sequence, ..)| Timestamp(sequence.0 - 1))
         } else {
             self.scan_for_head(store)
         };
         match head {
             Some(head) => self.record.head = head,
-            None => (self.is_known_empty, self.record.size_bytes) = (true, 0),
+            None => (self.is_known_empty, self.record.size_bytes, self.uncounted_after) = (true, 0, None),
         }
     }
 
@@ -260,6 +302,42 @@ mod tests {
                 assert_eq!(actual, expected, "seed={seed}");
                 if rng.u8(..8) == 0 {
                     queue = FeedQueue::load_all(store).remove(&FEED).unwrap();
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn test_queue_knows_the_hash_keys_of_its_records_across_leaders() {
+        const FEED: TableId = TableId(2);
+        let keys = Vec::from_iter((0..20).map(|index| KeyPosition { table_id: FEED, hash: index << 56 }.to_boundary()));
+        for seed in 0..30 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (store, mut queue) = (&mut MemoryGroupStore::default(), FeedQueue::new(FEED));
+            let (mut key_indexes, mut sequence, mut cursor) = (BTreeMap::new(), Timestamp(0), Timestamp(0));
+            let mut is_counted = true;
+            for _ in 0..40 {
+                for _ in 0..rng.usize(1..=[20, 2 * MAX_TAIL_RECORD_COUNT][usize::from(seed < 3)]) {
+                    sequence.0 += 1;
+                    let key_index = rng.usize(..keys.len());
+                    queue.append_record(store, sequence, &vec![(keys[key_index].clone(), None)]);
+                    key_indexes.insert(sequence, key_index);
+                }
+                for _ in 0..rng.u8(..4) {
+                    let paused_at = queue.read_batch(store, cursor, Timestamp(u64::MAX), 1 << rng.u8(..20)).paused_at;
+                    (cursor, is_counted) = (paused_at.unwrap_or(sequence), is_counted || paused_at.is_none());
+                }
+                let removed_indexes = rng.usize(..keys.len())..;
+                let removed = key_indexes.extract_if(.., |_, index| removed_indexes.contains(index));
+                queue.remove_records(store, &Vec::from_iter(removed.map(|(sequence, _)| sequence)));
+                for (index, key) in keys.iter().enumerate() {
+                    let expected = key_indexes.values().any(|&key_index| key_index == index);
+                    let actual = queue.can_have_record(sequence, Some(RecordHash::from_key(key)));
+                    assert!(actual == expected || (actual && !is_counted), "seed={seed} index={index} actual={actual}");
+                }
+                if rng.u8(..8) == 0 {
+                    (queue, cursor, is_counted) =
+                        (FeedQueue::load_all(store).remove(&FEED).unwrap(), Timestamp(0), false);
                 }
             }
         }

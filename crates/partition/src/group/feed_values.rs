@@ -1,12 +1,21 @@
 //! The values of the feed keys that a group owns.
 
-use super::{Group, is_item_lost, read_item};
+use super::{Group, is_item_lost, read_item, skip_lost_items};
+use crate::layout::ITEMS;
 use crate::operations::BlockReason;
-use coppicedb_model::{Change, Item, Key, KeyRange, TableId};
-use coppicedb_protocol::{FeedValue, LeaderContext};
+use bytes::Bytes;
+use coppicedb_budget::{JobKind, Step};
+use coppicedb_model::{Change, Direction, Item, Key, KeyRange, TableId};
+use coppicedb_protocol::{FeedValue, GroupStore, LeaderContext, Timestamp};
+use std::time::Duration;
 
-/// One maintenance step purges at most this many tombstones.
+/// One maintenance step purges at most this many listed tombstones.
 const MAX_PURGE_COUNT: usize = 2_048;
+/// It scans at most this many bytes for others, and each range counts as at least the second amount.
+const MAX_SCAN_BYTES: usize = 256 << 10;
+const MIN_SCAN_BYTES: usize = 8 << 10;
+/// The longest pause of those scans for the budget.
+const MAX_SCAN_PAUSE: Duration = Duration::from_secs(1);
 
 impl Group {
     /// Stores `value` at the owned `key`, unless that key has had the same or a higher version.
@@ -34,7 +43,7 @@ impl Group {
     pub(crate) fn list_if_tombstone(&mut self, key: &[u8], item: &Item) -> bool {
         let FeedValue { version, payload } = FeedValue::from_item(item);
         if payload.is_none() {
-            self.feeds.open_tombstones(TableId::from_key(key)).list_tombstone(version, Key::copy_from_slice(key));
+            self.feeds.list_tombstone(version, key, self.config.max_tombstone_list_bytes);
         }
         payload.is_none()
     }
@@ -63,24 +72,87 @@ impl Group {
     }
 
     pub(crate) fn purge_tombstones(&mut self, context: &mut LeaderContext<'_>) {
+        let ranges = self.tree.leaves.iter().map(|(range, _)| range).chain(self.migrations.list_ranges());
+        self.feeds.schedule_scans(context.map, ranges);
         if !context.can_free_space() {
             return;
         }
         for (version, key) in self.feeds.take_due_tombstones(context.now, self.config.tombstone_delay, MAX_PURGE_COUNT)
         {
-            let is_owned = self.tree.leaves.get(&key).is_some();
-            let tombstones = self.feeds.open_tombstones(TableId::from_key(&key));
-            let tombstone = FeedValue { version, payload: None }.to_item();
-            if context.store.is_batch_full() || (!is_owned && self.migrations.overlaps(&KeyRange::from_key(&key))) {
-                tombstones.list_tombstone(version, key);
-            } else if is_owned
-                && !is_item_lost(context.store, &key)
-                && read_item(context.store, &key).as_ref() == Some(&tombstone)
-            {
-                tombstones.cover_due_tombstones(context.store);
-                self.apply_change(context, &key, Some(&tombstone), &Change::Delete);
-                context.counters.purged_tombstone_count += 1;
-            }
+            self.purge_tombstone(context, version, &key);
+        }
+        self.scan_for_tombstones(context);
+    }
+
+    /// Deletes the due tombstone at `key` if it is still there, or lists it again if that must wait.
+    fn purge_tombstone(&mut self, context: &mut LeaderContext<'_>, version: Timestamp, key: &Key) {
+        let is_owned = self.tree.leaves.get(key).is_some();
+        let tombstone = FeedValue { version, payload: None }.to_item();
+        if context.store.is_batch_full() || (!is_owned && self.migrations.overlaps(&KeyRange::from_key(key))) {
+            self.feeds.list_tombstone(version, key, self.config.max_tombstone_list_bytes);
+        } else if is_owned
+            && !is_item_lost(context.store, key)
+            && read_item(context.store, key).as_ref() == Some(&tombstone)
+        {
+            self.feeds.open_tombstones(TableId::from_key(key)).cover_due_tombstones(context.store);
+            self.apply_change(context, key, Some(&tombstone), &Change::Delete);
+            context.counters.purged_tombstone_count += 1;
         }
     }
+
+    /// Advances the scans for unlisted tombstones, under the background budget. They also read the ranges that are
+    /// arriving, whose first chunks an earlier leader can have stored.
+    fn scan_for_tombstones(&mut self, context: &mut LeaderContext<'_>) {
+        if context.now < self.feeds.next_scan_at || context.is_storage_saturated {
+            return;
+        }
+        let mut step = Step { job: JobKind::Expiry.into(), size_bytes: 0, item_count: 0 };
+        while (step.size_bytes as usize) < MAX_SCAN_BYTES
+            && !context.store.is_batch_full()
+            && let Some(range) = self.feeds.find_unscanned_range(context.map, context.rng)
+        {
+            let (range, max_bytes) = (skip_lost_items(context.store, range), MAX_SCAN_BYTES - step.size_bytes as usize);
+            if !context.store.prepare_scan_step(ITEMS, &range, max_bytes) {
+                break;
+            }
+            let (tombstones, next_key, size_bytes) = read_tombstones(context.store, range, max_bytes);
+            step.size_bytes += size_bytes.max(MIN_SCAN_BYTES) as u64;
+            step.item_count += tombstones.len() as u64;
+            self.feeds.advance_scan(next_key);
+            for (version, key) in tombstones {
+                if self.feeds.open_tombstones(TableId::from_key(&key)).is_due(version) {
+                    self.purge_tombstone(context, version, &key);
+                } else {
+                    self.feeds.list_tombstone(version, &key, self.config.max_tombstone_list_bytes);
+                }
+            }
+        }
+        if step.size_bytes > 0 {
+            self.feeds.next_scan_at =
+                context.now + context.budget.charge_step(step, MAX_SCAN_PAUSE, context.now.into());
+        }
+    }
+}
+
+/// Reads about `max_bytes` of `range`. Returns its tombstones, the first key that it has not read, and the bytes read.
+fn read_tombstones(
+    store: &mut dyn GroupStore,
+    range: KeyRange,
+    max_bytes: usize,
+) -> (Vec<(Timestamp, Key)>, Key, usize) {
+    let (mut tombstones, mut next_key, mut size_bytes) = (Vec::new(), None, 0);
+    let pause_key = store.scan_step(ITEMS, &range, Direction::Forward, &mut |key, value| {
+        if size_bytes >= max_bytes || tombstones.len() >= MAX_PURGE_COUNT {
+            next_key = Some(Key::copy_from_slice(key));
+            return false;
+        }
+        size_bytes += key.len() + value.len();
+        if let FeedValue { version, payload: None } =
+            FeedValue::from_item(&Item::from_encoded(Bytes::copy_from_slice(value)))
+        {
+            tombstones.push((version, Key::copy_from_slice(key)));
+        }
+        true
+    });
+    (tombstones, next_key.or(pause_key).unwrap_or(range.end), size_bytes)
 }

@@ -166,7 +166,8 @@ impl MigrationDestination<'_> {
             self.apply_chunk(context, handoff.last_chunk);
             self.group.state.raise_high_water(context, handoff.high_water);
             self.group.state.raise_attempt_floor(context, handoff.attempt_floor);
-            self.group.feeds.apply_handoff(context, TableId::from_key(&range.start), handoff.feeds, handoff.high_water);
+            let table_id = TableId::from_key(&range.start);
+            self.group.feeds.apply_handoff(context, table_id, id.source, handoff.feeds, handoff.high_water);
             self.group.tree.remove_departures(context.store, &range);
             let generation = handoff.leaves.iter().map(|leaf| leaf.record.generation).max().unwrap_or_default();
             for mut leaf in handoff.leaves {

@@ -15,8 +15,8 @@ use crate::layout::{FEED_QUEUES, ITEMS};
 use crate::shape::Access;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
-    FeedMark, FeedRequest, FeedResponse, FeedSchema, FeedValue, GroupError, GroupResponse, GroupStore, LeaderContext,
-    Limit, Overload, RequestId, TableState, Timestamp,
+    FeedMark, FeedRequest, FeedResponse, FeedSchema, FeedValue, GroupError, GroupOwnership, GroupResponse, GroupStore,
+    LeaderContext, Limit, MarkDetails, Overload, RequestId, TableState, Timestamp,
 };
 
 /// See [`coppicedb_protocol::Watermarks::is_recent`].
@@ -94,7 +94,16 @@ impl<'a> FeedExecutor<'a> {
                 feeds.record_mark(context.now, *rank, watermarks);
                 FeedResponse::Mark(self.build_mark(context, *previous_sequence))
             }
-            FeedRequest::CheckRank { rank } => FeedResponse::Outranked(feeds.is_outranked(context.now, *rank)),
+            FeedRequest::MarkFeeds { rank, previous_sequence, watermarks, needs_ownership } => {
+                feeds.record_mark(context.now, *rank, watermarks);
+                let awaited_feed_ids = feeds.list_awaited_feeds(context.map);
+                let ownership = needs_ownership.then(|| self.collect_ownership(context, watermarks.keys())).flatten();
+                let mark = self.build_mark(context, *previous_sequence);
+                FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids, ownership })
+            }
+            FeedRequest::CheckRank { rank } => {
+                FeedResponse::Outranked(feeds.is_outranked(context.map, context.now, *rank))
+            }
             FeedRequest::GetWatermarks { feed_id } => {
                 let mut watermarks = feeds.get_watermarks(*feed_id);
                 if context.clock.get_latest().0.saturating_sub(watermarks.delivered.0) > MAX_RECENT_LAG_NS {
@@ -109,6 +118,10 @@ impl<'a> FeedExecutor<'a> {
             FeedRequest::AwaitDelivery { feed_id, range } => {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
                 wait.await_delivery(context, self.group, *feed_id, range)?
+            }
+            FeedRequest::TraceDelivery { feed_id, range, is_earlier_owner } => {
+                let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
+                wait.trace_delivery(context, self.group, *feed_id, range, *is_earlier_owner)?
             }
             FeedRequest::AwaitIntents { range, attempt_and_priority } => {
                 let wait = wait.get_or_insert_with(|| create_wait(self.group, context.now));
@@ -213,6 +226,21 @@ impl<'a> FeedExecutor<'a> {
         self.group.feeds.enqueue_writes(context.store, feed_id, sequence, &writes.collect());
         let size_bytes = items.iter().map(|(key, item)| (key.len() + item.as_bytes().len()) as u64).sum();
         Ok(FeedResponse::Backfilled { next_key, size_bytes })
+    }
+
+    /// First creates the missing roots of the tables of `feed_ids`, because no group would report a table without one.
+    fn collect_ownership<'i>(
+        &mut self,
+        context: &mut LeaderContext<'_>,
+        feed_ids: impl Iterator<Item = &'i TableId>,
+    ) -> Option<GroupOwnership> {
+        let map = context.map;
+        for table_id in feed_ids.filter_map(|&feed_id| Some(map.feeds.get_feed(feed_id)?.definition.table_id)) {
+            if !(context.store.is_disk_full() || map.is_table_dropped(table_id)) {
+                self.group.create_root(context, table_id);
+            }
+        }
+        self.group.feeds.collect_ownership(map, &self.group.tree)
     }
 
     fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {

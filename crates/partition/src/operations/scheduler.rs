@@ -258,7 +258,10 @@ impl Scheduler {
             GroupRequest::Feed(request) => {
                 self.has_feed_progress |= matches!(
                     **request,
-                    FeedRequest::Mark { .. } | FeedRequest::ReadQueue { .. } | FeedRequest::AcknowledgeQueue { .. }
+                    FeedRequest::Mark { .. }
+                        | FeedRequest::MarkFeeds { .. }
+                        | FeedRequest::ReadQueue { .. }
+                        | FeedRequest::AcknowledgeQueue { .. }
                 );
                 FeedExecutor::new(group).try_request(context, request, &mut operation.feed_wait)
             }

@@ -27,6 +27,8 @@ use warm_tables::WarmTableSpreader;
 
 /// The period at which sizes that changed only slightly are stored, and cold leaves are merged.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+/// A new leader first serves the requests that have waited for its election.
+const RECOUNT_DELAY: Duration = Duration::from_secs(10);
 
 /// Returns the limits at which a leaf of `table_id` splits in a group of `leaf_count` leaves. Each leaf takes memory, so
 /// lower limits than the defaults apply only while the group has room.
@@ -53,6 +55,8 @@ fn select_split_limits(
 pub(crate) struct Reshaper {
     heat_timer: PeriodicTimer,
     merge_timer: PeriodicTimer,
+    /// From this time on, the leaves with an inherited usage are counted again.
+    recount_at: Option<MonotonicTime>,
     spreader: WarmTableSpreader,
 }
 
@@ -75,6 +79,9 @@ impl Reshaper {
         }
         if self.merge_timer.restart_if_due(context.now, SAVE_INTERVAL.min(group.config.merge_delay)) {
             group.tree.save_changed_usage(context.store);
+            if context.now >= *self.recount_at.get_or_insert(context.now + RECOUNT_DELAY) {
+                size::schedule_recounts(context, &mut group.tree);
+            }
             merge::merge_cold_leaves(context, group);
             merge::merge_departures(context, group);
         }

@@ -13,6 +13,10 @@ use std::collections::BTreeSet;
 /// whose leaves all need a scan therefore grows with their number, and not with its square.
 const SCHEDULED_CANDIDATE_DIVISOR: usize = 64;
 
+/// The size of the leaves whose recount is scheduled at once. Each leaf counts as at least the second amount.
+const MAX_RECOUNT_BYTES: u64 = 8 << 20;
+const MIN_RECOUNT_BYTES: u64 = 64 << 10;
+
 #[derive(Default)]
 pub(crate) struct SizeSplitter {
     /// One leaf is scanned at a time.
@@ -29,6 +33,17 @@ pub(crate) struct SizeSplitter {
 /// Returns whether the leaf is over `limit_bytes` and has more than one item.
 fn is_oversized(leaf: &Leaf, limit_bytes: u64) -> bool {
     leaf.get_size_bytes() > limit_bytes && leaf.record.shape.usage.item_count > 1
+}
+
+/// Has the small leaves scanned whose usage is inherited, within [`MAX_RECOUNT_BYTES`]. The error of a larger leaf is a
+/// small part of its size, and ends with its next split or once it is small.
+pub(super) fn schedule_recounts(context: &LeaderContext<'_>, tree: &mut Tree) {
+    let mut remaining_bytes = if context.store.is_disk_full() { 0 } else { MAX_RECOUNT_BYTES };
+    for (_, leaf) in tree.leaves.iter_mut().filter(|(_, leaf)| leaf.is_usage_inherited) {
+        if let Some(difference) = remaining_bytes.checked_sub(leaf.get_size_bytes().max(MIN_RECOUNT_BYTES)) {
+            (remaining_bytes, leaf.record.shape.is_usage_estimated) = (difference, true);
+        }
+    }
 }
 
 impl SizeSplitter {
@@ -103,7 +118,7 @@ impl SizeSplitter {
             return true;
         }
         leaf.record.shape.usage = scan.get_usage();
-        leaf.record.shape.is_usage_estimated = false;
+        (leaf.record.shape.is_usage_estimated, leaf.is_usage_inherited) = (false, false);
         leaf.save(context.store);
         let limits = select_split_limits(context.map, leaf.get_table_id(), leaf_count, config);
         if !scan.is_forced && !is_oversized(leaf, limits.size_bytes) {

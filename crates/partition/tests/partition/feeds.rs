@@ -395,18 +395,115 @@ fn test_put_follows_no_prepared_put_on_a_table_with_a_feed() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue 663")]
-fn test_local_read_does_not_wait_for_the_record_of_another_hash_key() {
-    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
-    cluster.write_item(create_put(&create_key("another player", 0), 1));
-    let request_id = submit_delivery_wait(cluster, &key);
-    let expected_response = Some(FeedResponse::Delivery(Some(get_next_key(&key))));
-    assert_eq!(take_response(cluster, request_id), expected_response, "known issue 663");
+/// Adds an index with the hash key of the table, and returns the keys of two items with different hash keys.
+fn add_local_index(cluster: &mut Cluster) -> [Key; 2] {
+    let hash_key = cluster.map.tables[&TABLE].key_schema.hash_key.clone();
+    let sort_attributes = vec![KeyAttribute { name: "gold".into(), key_type: KeyType::Number }];
+    let schema = IndexSchema { hash_attributes: vec![hash_key], sort_attributes, projection: IndexProjection::All };
+    add_feed(cluster, FeedSchema::Index(schema), None);
+    ["player", "another player"].map(|name| create_key(name, 0))
+}
+
+fn put_local_item(cluster: &mut Cluster, name: &str) {
+    let attribute = &cluster.map.tables[&TABLE].key_schema.hash_key.name;
+    let mut write = create_put(&create_key(name, 0), 1);
+    let json = format!(r#"{{"{attribute}":{{"S":"{name}"}},"gold":{{"N":"1"}}}}"#);
+    write.action.kind = WriteKind::Put(Item::from_json(&json).unwrap());
+    cluster.write_item(write);
 }
 
 #[test]
-#[should_panic(expected = "known issue 673")]
+fn test_local_read_does_not_wait_for_the_record_of_another_hash_key() {
+    let cluster = &mut Cluster::new();
+    let [key, other_key] = add_local_index(cluster);
+    put_local_item(cluster, "another player");
+    for has_failover in [false, true] {
+        if has_failover {
+            cluster.fail_over(ROOT);
+            read_queue(cluster);
+        }
+        let [request_id, other_request_id] = [&key, &other_key].map(|key| submit_delivery_wait(cluster, key));
+        assert_eq!(take_response(cluster, request_id), Some(FeedResponse::Delivery(Some(get_next_key(&key)))));
+        assert_eq!(take_response(cluster, other_request_id), None, "has_failover={has_failover}");
+    }
+}
+
+#[test]
+fn test_new_leader_knows_that_earlier_owners_have_delivered() {
+    for format_version in [9, 10] {
+        let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+        cluster.format_version = format_version;
+        cluster.write_item(create_put(&key, 1));
+        migrate_key(cluster, &key);
+        let delivered = cluster.issue_attempt_id().time;
+        mark_group(cluster, OTHER, Timestamp(0), delivered);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.fail_over(OTHER);
+        let request_id = submit_delivery_wait(cluster, &key);
+        let expected_response = Some(FeedResponse::Delivery(Some(get_next_key(&key))));
+        assert_eq!(take_response(cluster, request_id), expected_response, "format_version={format_version}");
+    }
+}
+
+#[test]
+fn test_traced_local_read_names_the_earlier_owner_and_waits_for_its_record() {
+    let cluster = &mut Cluster::new();
+    let [key, _] = add_local_index(cluster);
+    put_local_item(cluster, "player");
+    migrate_key(cluster, &key);
+    cluster.fail_over(OTHER);
+    let create_request = |is_earlier_owner| FeedRequest::TraceDelivery {
+        feed_id: FEED,
+        range: KeyRange::from_key(&key),
+        is_earlier_owner,
+    };
+    let create_response =
+        |earlier_owner_ids| FeedResponse::TracedDelivery { next_key: get_next_key(&key), earlier_owner_ids };
+    assert_eq!(call_group(cluster, OTHER, create_request(false)), create_response(vec![ROOT]));
+    let request_id = submit_feed_request(cluster, ROOT, create_request(true));
+    assert_eq!(take_response(cluster, request_id), None);
+    acknowledge_queue(cluster);
+    assert_eq!(take_response(cluster, request_id), Some(create_response(Vec::new())));
+}
+
+fn fetch_mark_details(cluster: &mut Cluster, group_id: GroupId, delivered: Timestamp) -> MarkDetails {
+    let watermarks = BTreeMap::from([(FEED, Watermarks { delivered, ..Watermarks::default() })]);
+    let request =
+        FeedRequest::MarkFeeds { rank: 0, previous_sequence: Timestamp(0), watermarks, needs_ownership: true };
+    match call_group(cluster, group_id, request) {
+        FeedResponse::DetailedMark(_, details) => details,
+        response => panic!("response={response:?}"),
+    }
+}
+
+#[test]
+fn test_mark_shows_the_ranges_of_a_table_and_their_source_until_it_has_delivered() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    let whole_table = TableOwnership { digest: RangeDigest::from_range(&TABLE.get_range()), ..Default::default() };
+    let expected_details = MarkDetails { awaited_feed_ids: Vec::new(), ownership: Some([(TABLE, whole_table)].into()) };
+    assert_eq!(fetch_mark_details(cluster, ROOT, Timestamp(0)), expected_details, "the table has no item yet");
+    cluster.write_item(create_put(&key, 1));
+    migrate_key(cluster, &key);
+    assert_eq!(fetch_mark_details(cluster, ROOT, Timestamp(0)).ownership, Some(BTreeMap::new()));
+    let delivered = cluster.issue_attempt_id().time;
+    let details = fetch_mark_details(cluster, OTHER, delivered);
+    assert_eq!(details.awaited_feed_ids, [FEED]);
+    assert!(details.ownership.unwrap()[&TABLE].earlier_owners.contains_key(&ROOT));
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(fetch_mark_details(cluster, OTHER, delivered), expected_details);
+}
+
+/// Gives the group the watermark `delivered` whenever it asks for that, until its tombstones must have been purged.
+fn wait_for_purge(cluster: &mut Cluster, delivered: Timestamp) {
+    for _ in 0..40 {
+        if fetch_mark_details(cluster, ROOT, Timestamp(0)).awaited_feed_ids == [FEED] {
+            mark_group(cluster, ROOT, Timestamp(0), delivered);
+        }
+        cluster.run_for(Duration::from_secs(1));
+    }
+}
+
+#[test]
 fn test_tombstone_is_purged_after_a_failover() {
     for has_failover in [false, true] {
         let cluster = &mut add_index(Cluster::new());
@@ -418,7 +515,42 @@ fn test_tombstone_is_purged_after_a_failover() {
             mark_group(cluster, ROOT, Timestamp(0), Timestamp(20));
             cluster.advance_time(PartitionConfig::default().tombstone_delay);
         }
-        let message = if has_failover { "known issue 673" } else { "the control has failed" };
-        assert_eq!(cluster.count_stored_items(ROOT), 0, "{message}");
+        assert_eq!(cluster.count_stored_items(ROOT), 0, "has_failover={has_failover}");
     }
+}
+
+#[test]
+fn test_tombstones_beyond_the_memory_of_the_list_are_purged_once_they_are_due() {
+    const MAX_LIST_BYTES: usize = 10_000;
+    let config = PartitionConfig { max_tombstone_list_bytes: MAX_LIST_BYTES, ..Default::default() };
+    let cluster = &mut add_index(Cluster::with_config(config));
+    for version in 1..=10_000u64 {
+        let payload = version.is_multiple_of(10).then_some(&b"entry"[..]);
+        apply_value(cluster, &build_key(FEED, &version.to_be_bytes(), &[]), version, payload);
+    }
+    assert!(cluster.call_leader(ROOT, |leader, _| leader.get_tombstone_list_bytes()) <= MAX_LIST_BYTES);
+    for (delivered, expected_count) in [(5_000, 5_500), (10_000, 1_000)] {
+        wait_for_purge(cluster, Timestamp(delivered));
+        assert_eq!(cluster.count_stored_items(ROOT), expected_count, "delivered={delivered}");
+    }
+    assert_eq!(cluster.call_leader(ROOT, |leader, _| leader.get_tombstone_list_bytes()), 0);
+}
+
+#[test]
+fn test_idle_stream_reports_the_growth_of_its_samples() {
+    let cluster = &mut add_stream(None);
+    let timestamp = cluster.issue_attempt_id().time;
+    let value =
+        StreamEntry::Sample(StreamSample { age_ms: 3_600_000, delivered: timestamp, resolved: timestamp }).to_value();
+    for series in [StreamSeries::SamplesByAge, StreamSeries::SamplesByDelivery] {
+        call_group(
+            cluster,
+            ROOT,
+            FeedRequest::Store { key: series.build_key(FEED, StreamPosition(1)), value: value.clone() },
+        );
+    }
+    cluster.run_for(Duration::from_secs(1));
+    let load = cluster.call_leader(ROOT, |leader, _| leader.list_stream_loads()[0]);
+    // A generation stores such a pair every 2 s.
+    assert!((2.0 * load.byte_rate / load.size_bytes as f64 - 1.0).abs() < 0.2, "load={load:?}");
 }

@@ -316,3 +316,12 @@ fn test_group_without_room_for_leaves_splits_by_heat_only_at_the_default_limit()
     let guild_leaf_count = list_all_leaves(&mut cluster).iter().filter(|leaf| leaf.range.overlaps(&guild)).count();
     assert!((4..20).contains(&guild_leaf_count), "guild_leaf_count={guild_leaf_count}");
 }
+
+#[test]
+fn test_new_leader_counts_the_changes_that_its_predecessor_had_not_saved() {
+    let cluster = &mut Cluster::new();
+    (0..100).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    cluster.fail_over(ROOT);
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.list_leaves(ROOT, TABLE).iter().map(|leaf| leaf.item_count).sum::<u64>(), 100);
+}

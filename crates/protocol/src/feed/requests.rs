@@ -1,6 +1,6 @@
 //! The requests that carry changes from a group's queues to a feed, and that compute the feed's watermarks.
 
-use crate::{AttemptId, FeedValue, FeedWrites, Timestamp};
+use crate::{AttemptId, FeedValue, FeedWrites, GroupId, GroupOwnership, Timestamp};
 use coppicedb_model::{Key, KeyRange, TableId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -53,6 +53,15 @@ pub struct FeedMark {
     pub queue_heads: BTreeMap<TableId, Timestamp>,
     /// A request has recently waited for a watermark.
     pub has_readers: bool,
+}
+
+/// What a group adds to its mark for [`FeedRequest::MarkFeeds`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MarkDetails {
+    /// The feeds whose watermarks the group needs, beside those of the tables that have their root there.
+    pub awaited_feed_ids: Vec<TableId>,
+    /// `None` unless it was requested and the group knows the source of every range that it has received.
+    pub ownership: Option<GroupOwnership>,
 }
 
 /// A queue with records. The value changes with each new record.
@@ -120,6 +129,16 @@ pub enum FeedRequest {
     /// Waits until the leader's node has room for an `Apply` of the same call, with the [given size](Self::measure_delivery).
     /// Since format version 10. Answered by `Done`.
     ReserveDelivery { feed_id: TableId, size_bytes: u64 },
+    /// Like `Mark`, with only the watermarks that the group needs. Since format version 10. Answered by `DetailedMark`.
+    MarkFeeds {
+        rank: u8,
+        previous_sequence: Timestamp,
+        watermarks: BTreeMap<TableId, Watermarks>,
+        needs_ownership: bool,
+    },
+    /// Like `AwaitDelivery`, but covers only the group's own queue, and names the groups that must be asked next. An
+    /// earlier owner need not own `range`. Since format version 10. Answered by `TracedDelivery`, or by `Delivery(None)`.
+    TraceDelivery { feed_id: TableId, range: KeyRange, is_earlier_owner: bool },
 }
 
 impl FeedRequest {
@@ -141,6 +160,7 @@ impl FeedRequest {
         match self {
             Self::Backfill { range, .. }
             | Self::AwaitDelivery { range, .. }
+            | Self::TraceDelivery { range, .. }
             | Self::AwaitIntents { range, .. }
             | Self::ConfirmFeeds { range, .. }
             | Self::FindHighestVersion { range }
@@ -188,4 +208,10 @@ pub enum FeedResponse {
     },
     /// Parts of the requested range that the group owns. The first starts that range.
     OwnedRanges(Vec<KeyRange>),
+    DetailedMark(FeedMark, MarkDetails),
+    /// The feed has the earlier writes to the keys below `next_key`, except those that `earlier_owner_ids` have queued.
+    TracedDelivery {
+        next_key: Key,
+        earlier_owner_ids: Vec<GroupId>,
+    },
 }

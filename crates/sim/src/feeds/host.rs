@@ -20,7 +20,7 @@ const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 type Instance = Option<(Endpoint, u64)>;
 
 #[derive(Clone)]
-pub(super) struct SimulatedFeedHost {
+pub(crate) struct SimulatedFeedHost {
     pub simulation: Simulation,
     /// The stream archive, which all nodes share.
     pub objects: Rc<RefCell<BTreeMap<String, bytes::Bytes>>>,
@@ -38,7 +38,8 @@ impl SimulatedFeedHost {
         let mut tasks = BTreeMap::new();
         loop {
             let instances: Vec<_> = simulation.get_world().iterate_shards().map(|(instance, _)| instance).collect();
-            tasks.retain(|instance, _| instances.contains(instance));
+            tasks
+                .retain(|&(endpoint, process_id), _| simulation.get_world().find_shard(endpoint, process_id).is_some());
             for instance in instances {
                 let host = Self { instance: Some(instance), ..self.clone() };
                 tasks
@@ -76,8 +77,8 @@ impl SimulatedFeedHost {
 
     /// Returns `None` once the process has stopped.
     fn read_node<T>(&self, read: impl FnOnce(&Node) -> T) -> Option<T> {
-        let world = self.simulation.get_world();
-        world.iterate_shards().find(|(instance, _)| Some(*instance) == self.instance).map(|(_, node)| read(node))
+        let (endpoint, process_id) = self.instance?;
+        self.simulation.get_world().find_shard(endpoint, process_id).map(read)
     }
 
     /// Delays some marks, so that ranges migrate within a round, and repeats some deliveries much later, as a paused
@@ -85,7 +86,9 @@ impl SimulatedFeedHost {
     async fn inject_faults(&self, request: &FeedRequest) {
         let mut rng = self.simulation.fork_rng();
         match request {
-            FeedRequest::Mark { .. } if rng.u8(..8) == 0 => self.simulation.sleep_randomly(5.0..500.0).await,
+            FeedRequest::Mark { .. } | FeedRequest::MarkFeeds { .. } if rng.u8(..8) == 0 => {
+                self.simulation.sleep_randomly(5.0..500.0).await
+            }
             FeedRequest::Apply(values) if rng.u8(..8) == 0 => {
                 let request = FeedRequest::Apply(rng.choice(values).cloned().into_iter().collect());
                 self.simulation.spawn_check(Self::create_client(&self.simulation).repeat_delivery(request));
@@ -125,6 +128,18 @@ impl FeedHost for SimulatedFeedHost {
 }
 
 impl FeedClient for SimulatedFeedHost {
+    /// A client's request can reach any gateway.
+    fn is_format_version_active(&self, version: u32) -> bool {
+        match self.instance {
+            Some(_) => self.read_node(Node::get_active_format_version) >= Some(version),
+            None => self
+                .simulation
+                .get_world()
+                .iterate_shards()
+                .all(|(_, node)| node.get_active_format_version() >= version),
+        }
+    }
+
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
         let simulation = &self.simulation;
         if simulation.is_fault_phase()

@@ -25,7 +25,7 @@ use futures::future::{RemoteHandle, try_join_all, try_join4};
 use self::consistent_reads::PairedItems;
 use self::consumer::Consumer;
 use self::contents::{Items, check_index, check_stream, collect_image_chains, collect_items};
-use self::host::SimulatedFeedHost;
+pub(crate) use self::host::SimulatedFeedHost;
 use self::reader::{FeedReader, decode_entry};
 use self::wallets::Wallets;
 use self::write_order::OrderedWrites;

@@ -3,6 +3,7 @@
 //! Invariant: nodes have their default timeouts, so what goes wrong here goes wrong on real machines of this speed.
 
 mod disturbances;
+mod index_reads;
 mod monitor;
 mod surge;
 mod traffic;
@@ -14,11 +15,12 @@ use anyhow::{Context, Result, ensure};
 use coppicedb_controller::{AdminRequest, AdminResponse, PlannerConfig};
 use coppicedb_node::{BatchingConfig, REQUEST_TIMEOUT};
 use coppicedb_partition::PartitionConfig;
-use coppicedb_protocol::{ClusterSettings, GroupId};
+use coppicedb_protocol::{ClientRequest, ClusterSettings, GroupId};
 use coppicedb_replica::ReplicaConfig;
 use coppicedb_router::RouterConfig;
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
+use futures::StreamExt;
 
 use self::disturbances::Disturbance;
 use self::monitor::{Monitor, RESOLUTION_TIMEOUT, count_in_doubt_transactions};
@@ -30,6 +32,7 @@ use crate::partial_partition::NEVER;
 use crate::profile::{Hardware, Profile};
 use crate::simulation::{Simulation, run_simulation};
 use crate::topology::Topology;
+use crate::workloads::ItemAddress;
 use crate::world::{Input, MachineIndex, Termination};
 
 const ZONE_COUNT: usize = 3;
@@ -48,6 +51,9 @@ const REAL_ITEM_BYTES: u16 = 2_000;
 const ITEM_TRANSFER_COST: Duration = Duration::from_micros(40);
 /// The bytes that a write takes in a frame beside its item's padding.
 const WRITE_OVERHEAD_BYTES: u32 = 200;
+/// The size of a group under `--groups`. It exceeds the items of the other phases.
+const SMALL_GROUP_BYTES: usize = 16 << 10;
+const GROUP_WRITE_CONCURRENCY: usize = 16;
 
 /// A phase that can be left out. Phases run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -74,6 +80,9 @@ pub struct ScaleOptions {
     /// The number of machines.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u16).range(9..=2_000))]
     pub nodes: u16,
+    /// Lowers the size of a group, and writes items until the cluster has this many groups [default: one for each machine].
+    #[arg(long)]
+    pub groups: Option<u16>,
     /// The number of leaves of the table with the small size limit, for each machine.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..))]
     pub leaves_per_node: u16,
@@ -138,6 +147,9 @@ pub struct ScaleOptions {
     /// of 2 KB, to save memory: the cost of a byte, the migration rate, chunks and the log are in proportion.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub surge_item_bytes: Option<u16>,
+    /// Seconds for which a table with a global index gets writes and consistent reads of that index, before the surges.
+    #[arg(long)]
+    pub index_read_seconds: Option<u16>,
     /// Microseconds that a frame typically takes between two machines.
     #[arg(long, default_value_t = 500)]
     pub network_latency_us: u32,
@@ -166,6 +178,9 @@ fn build_profile(options: &ScaleOptions, rng: &mut Rng) -> Profile {
     let mut settings = ClusterSettings::default();
     settings.split_limits.write_rate = options.split_write_rate.unwrap_or(2 * u32::from(options.write_rate));
     settings.split_limits.read_rate = 3 * settings.split_limits.write_rate;
+    if options.groups.is_some() {
+        settings.group_size_bytes = SMALL_GROUP_BYTES as u64;
+    }
     let mut partition = PartitionConfig::default();
     let mut storage = StorageConfig::from_memory_budget(64 << 20);
     let mut hardware = Hardware {
@@ -218,10 +233,16 @@ impl Scenario {
         let simulation = &self.simulation;
         simulation.get_world().fault_phase_end = Duration::ZERO;
         self.run_phase("founding", self.bootstrap_cluster()).await?;
+        if let Some(group_count) = self.options.groups {
+            self.run_phase("groups", self.create_groups(group_count.into())).await?;
+        }
         self.observe_cluster("idle", Duration::from_secs(10)).await;
         let traffic = Traffic::create_tables(simulation.clone(), Rc::clone(&self.monitor), &self.options).await?;
         let requests = simulation.spawn_task(Rc::clone(&traffic).send_requests());
         self.observe_cluster("cold tables", Duration::from_secs(self.options.load_seconds.into())).await;
+        if let Some(seconds) = self.options.index_read_seconds {
+            self.run_index_reads(Duration::from_secs(seconds.into())).await?;
+        }
         for &surge in &self.options.surges {
             self.run_surge(surge, &traffic).await?;
         }
@@ -334,6 +355,27 @@ impl Scenario {
             simulation.sleep_for(interval).await;
         }
         initialization.context("no machine got init")?.await??;
+        self.wait_until_healthy().await
+    }
+
+    /// Writes as many bytes as `group_count` groups hold, and waits until those exist.
+    async fn create_groups(&self, group_count: usize) -> Result<()> {
+        let simulation = &self.simulation;
+        let table_id = simulation.create_table("group-sizes").await?;
+        let write_item = async |hash_key: usize| {
+            let write = ItemAddress::new(table_id, hash_key as u64, 0).build_put(0, SMALL_GROUP_BYTES, None);
+            let request = ClientRequest::Write(write, simulation.create_call());
+            while !matches!(
+                simulation.send_request(request.clone(), simulation.get_time() + REQUEST_TIMEOUT).await,
+                Some(Ok(_))
+            ) {
+                simulation.sleep_for(POLL_INTERVAL).await;
+            }
+        };
+        futures::stream::iter(0..group_count).for_each_concurrent(GROUP_WRITE_CONCURRENCY, write_item).await;
+        while simulation.get_map().is_none_or(|map| map.iterate_active_data_groups().count() < group_count) {
+            simulation.sleep_for(POLL_INTERVAL).await;
+        }
         self.wait_until_healthy().await
     }
 

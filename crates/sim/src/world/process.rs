@@ -314,6 +314,12 @@ impl World {
         })
     }
 
+    /// Returns the node of `endpoint`, while its process is the one with `process_id`.
+    pub fn find_shard(&self, endpoint: Endpoint, process_id: ProcessId) -> Option<&Node> {
+        let process = self.machines[endpoint.machine].process.as_ref().filter(|process| process.id == process_id)?;
+        Some(process.threads.get(usize::from(endpoint.shard_index))?.as_ref()?.shard.get_node())
+    }
+
     fn find_thread(&mut self, endpoint: Endpoint) -> Option<&mut ShardThread> {
         self.machines[endpoint.machine].process.as_mut()?.threads.get_mut(usize::from(endpoint.shard_index))?.as_mut()
     }
