@@ -1,11 +1,16 @@
-# A backfill and `check-index` do not get faster with more nodes
+# Bug 667: a backfill and `check-index` do not get faster with more nodes
 
-**Found by** the independent tests of limits and on 96 machines. This bug is open.
+**Found by** the independent tests of limits and on 96 machines.
 
-**Symptom.** 24 nodes filled an index at 10.0 and 13.6 MB/s, and three nodes at 23.7 MB/s. At that rate, 6 TB take a week. `check-index` compares 3,700 items/s, and prints nothing until it ends. Those runs were of release 0.2.0, and have not been repeated.
+**Symptom.** 24 nodes filled an index at 10.0 and 13.6 MB/s, and three nodes at 23.7 MB/s. At that rate, 6 TB take a week. `check-index` compared 3,700 items/s, and printed nothing until it ended.
 
-**Cause.** One coordinator requests every page of a backfill, and `handle_bulk_charge` charges it for the items of each, although they stay at their owner. Its budget was paused for 29 of 30 s.
+**Cause.** One coordinator requests every page of a backfill, and `handle_bulk_charge` charged it for the items of each, although they stay at their owner. Its budget was paused for 29 of 30 s.
+`check-index` checked one page after another, with 32 reads in flight.
 
-**No fix was tried.** A gateway should be charged only for the bytes that pass through it.
+**Fix.** Only the owner is charged for a page of a backfill. That is safe since [receivers grant their deliveries](7660-backfill-floods-one-node.md).
+`check-index` gets four parts of the table and of the index for each group, checks 16 of them at once, and prints its progress every 5 s. It still works with a node of release 0.2.0, which gives it one part.
 
-**Test.** `test_backfill_is_charged_only_to_the_node_that_reads_the_items` is expected to fail. `check-index` has no such test, because its rate needs a benchmark.
+**Test.** `test_backfill_is_charged_only_to_the_node_that_reads_the_items` was the expected failure. `test_parts_are_checked_concurrently_and_report_their_progress` covers the command,
+and a test in `tests/clients/test_boto3_indexes.py` requires that its parts count each item and each entry once.
+
+**What remains.** All reads of `check-index` pass through its endpoint, so its rate is that of one gateway unless the endpoint is a load balancer.

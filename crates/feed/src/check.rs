@@ -111,8 +111,14 @@ impl<C: FeedClient> IndexCheck<'_, C> {
     /// Checks the page that starts at `start_key`, which is a key of the table or of the index.
     pub async fn check_page(&self, start_key: Key) -> Result<CheckedPage, GroupError> {
         let table_id = TableId::from_key(&start_key);
-        let is_table = table_id == self.table.id;
-        let range = KeyRange { start: start_key, ..table_id.get_range() };
+        let page = self.check_range_page(KeyRange { start: start_key, ..table_id.get_range() }).await?;
+        let index_start = (table_id == self.table.id).then(|| self.index.feed_id.get_range().start);
+        Ok(CheckedPage { next_key: page.next_key.or(index_start), ..page })
+    }
+
+    /// Checks the first page of `range`, which belongs to the table or to the index. The next page is within `range`.
+    pub async fn check_range_page(&self, range: KeyRange) -> Result<CheckedPage, GroupError> {
+        let is_table = TableId::from_key(&range.start) == self.table.id;
         let scan = ScanRequest {
             range,
             direction: Direction::Forward,
@@ -126,7 +132,7 @@ impl<C: FeedClient> IndexCheck<'_, C> {
         let next_key = match items.last().filter(|_| page.is_limit_reached) {
             Some(item) if is_table => Some(get_next_key(&self.build_item_key(item))),
             Some(entry) => self.build_candidate(entry).map(|candidate| get_next_key(&candidate.entry_key)),
-            None => is_table.then(|| self.index.feed_id.get_range().start),
+            None => None,
         };
         let mut result = CheckedPage { item_count: items.len() as u64, next_key, ..CheckedPage::default() };
         let find_suspect = async |item: Item| {

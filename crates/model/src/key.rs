@@ -30,6 +30,15 @@ impl TableId {
         let encode_boundary = |id: u32| Key::copy_from_slice(&id.to_be_bytes());
         KeyRange { start: encode_boundary(self.0), end: encode_boundary(self.0 + 1) }
     }
+
+    /// Divides the table's hashes into `part_count` equal ranges, and returns the one at `index`.
+    pub fn get_hash_part(self, index: usize, part_count: usize) -> KeyRange {
+        let get_bound = |index: usize| match u64::try_from(((index as u128) << 64) / part_count as u128) {
+            Ok(hash) => KeyPosition { table_id: self, hash }.to_boundary(),
+            Err(_) => self.get_range().end,
+        };
+        KeyRange { start: get_bound(index), end: get_bound(index + 1) }
+    }
 }
 
 /// The fixed-size start of a key. Positions are ordered like the keys that they come from.

@@ -265,7 +265,11 @@ impl Node {
             },
             None => return,
         };
-        let own_pause = self.peers.budget.budget.charge_step(step, MAX_PAUSE, self.now.into());
+        // The items of a backfill stay at their owner, and one node requests the pages of all groups.
+        let own_pause = match step.job.kind {
+            JobKind::Backfill => Duration::ZERO,
+            _ => self.peers.budget.budget.charge_step(step, MAX_PAUSE, self.now.into()),
+        };
         let release_time = self.held_responses.release_times.entry(token).or_default();
         *release_time = (self.now + pause.max(own_pause).min(MAX_PAUSE)).min(deadline).max(*release_time);
     }

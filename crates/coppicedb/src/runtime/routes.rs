@@ -164,7 +164,7 @@ fn describe_change(request: &OperatorRequest) -> Option<String> {
         | OperatorRequest::StreamArchive(StreamArchiveRequest { destination: Some(destination), .. }) => {
             Some(destination.url.clone())
         }
-        OperatorRequest::IndexCheck(IndexCheckRequest { table, index, cursor: None }) => {
+        OperatorRequest::IndexCheck(IndexCheckRequest { table, index, cursor: None, .. }) => {
             Some(format!("{table}/{index}"))
         }
         OperatorRequest::Backup(

@@ -2,7 +2,9 @@
 
 use crate::harness::*;
 use coppicedb_budget::JobKind;
-use coppicedb_model::{Direction, Item, KeyRange, WriteKind, get_hash_prefix};
+use coppicedb_model::{
+    Direction, IndexProjection, IndexSchema, Item, KeyAttribute, KeyRange, KeyType, WriteKind, get_hash_prefix,
+};
 use coppicedb_protocol::*;
 use std::time::Duration;
 
@@ -202,4 +204,39 @@ fn test_small_batch_writes_succeed_while_a_follower_catches_up() {
         assert!(matches!(result, Some(Ok(_))), "result={result:?}");
     }
     assert!(paused_count > 0);
+}
+
+/// One node coordinates every backfill, so its budget would limit the rate of a cluster of any size.
+#[test]
+fn test_backfill_is_charged_only_to_the_node_that_reads_the_items() {
+    let (mut cluster, table) = crate::known_issues::create_single_leaf_cluster(20);
+    let hash_attributes = vec![KeyAttribute { name: "id".into(), key_type: KeyType::Number }];
+    let index = IndexRecord {
+        name: "by_id".into(),
+        schema: IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly },
+        is_local: false,
+        provisioned_throughput: None,
+        feed_id: IndexRecord::NO_FEED,
+        is_backfilling: true,
+    };
+    let (changes, call) = (vec![TableChange::CreateIndex(index)], CallIdentity::new(cluster.allocate_id().into(), 1));
+    let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
+    cluster.execute_request(0, ClientRequest::Catalog(update)).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    // This harness runs no coordinator of feeds, so the test starts the feed and requests a page.
+    let feed_id = cluster.get_node(0).get_map().feeds.iterate_table_feeds(table.0.id).next().unwrap().id;
+    let feed_version = cluster.get_node(0).get_map().feeds.version;
+    let barriers = CatalogRequest::CompleteFeedBarriers { feed_version, start: Timestamp(1), end: Timestamp(1) };
+    cluster.execute_request(0, ClientRequest::Catalog(barriers)).unwrap();
+    cluster.advance_time(Duration::from_secs(1));
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let coordinator = (leader + 1) % 3;
+    let request = GroupRequest::Feed(Box::new(FeedRequest::Backfill { feed_id, range: table.0.id.get_range() }));
+    let job = ClientRequest::Job(Box::new(JobRequest::Call { group_id: None, request }));
+    let result = cluster.execute_request(coordinator, job);
+    assert!(matches!(result, Ok(ClientResponse::Job(JobResponse::Call(Ok(_))))), "result={result:?}");
+    let [leader_cost, coordinator_cost] = [leader, coordinator]
+        .map(|index| cluster.get_node(index).get_metrics().budget.costs[JobKind::Backfill as usize]);
+    assert!(!leader_cost.is_zero());
+    assert!(2 * coordinator_cost < leader_cost, "coordinator_cost={coordinator_cost:?} of leader_cost={leader_cost:?}");
 }

@@ -1,8 +1,6 @@
 //! Open bugs of docs/reference/known-issues.md. Each test is expected to fail, at the one assertion that names its issue.
 
 use crate::*;
-use coppicedb_budget::JobKind;
-use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -87,7 +85,7 @@ fn create_large_put(cluster: &mut Cluster, table: &Table, id: u32) -> ClientRequ
 }
 
 /// Returns a cluster of three nodes whose table stays in one leaf, and has `item_count` items of 390 KB.
-fn create_single_leaf_cluster(item_count: u32) -> (Cluster, Table) {
+pub fn create_single_leaf_cluster(item_count: u32) -> (Cluster, Table) {
     let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, config| {
         config.settings.split_limits = SplitLimits { size_bytes: 1 << 40, write_rate: u32::MAX, read_rate: u32::MAX };
         config.replica.log_memory_bytes = 8 << 20;
@@ -104,42 +102,6 @@ fn write_large_items(cluster: &mut Cluster, table: &Table, gateway: usize, item_
         cluster.execute_request(gateway, request).unwrap();
         cluster.advance_time(Duration::from_millis(10));
     }
-}
-
-/// One node coordinates every backfill, so its budget limits the rate of a cluster of any size.
-#[test]
-#[should_panic(expected = "known issue 667")]
-fn test_backfill_is_charged_only_to_the_node_that_reads_the_items() {
-    let (mut cluster, table) = create_single_leaf_cluster(20);
-    let hash_attributes = vec![KeyAttribute { name: "id".into(), key_type: KeyType::Number }];
-    let index = IndexRecord {
-        name: "by_id".into(),
-        schema: IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly },
-        is_local: false,
-        provisioned_throughput: None,
-        feed_id: IndexRecord::NO_FEED,
-        is_backfilling: true,
-    };
-    let (changes, call) = (vec![TableChange::CreateIndex(index)], CallIdentity::new(cluster.allocate_id().into(), 1));
-    let update = CatalogRequest::Update { name: TABLE_NAME.into(), changes, call };
-    cluster.execute_request(0, ClientRequest::Catalog(update)).unwrap();
-    cluster.advance_time(SECOND);
-    // This harness runs no coordinator of feeds, so the test starts the feed and requests a page.
-    let feed_id = cluster.get_node(0).get_map().feeds.iterate_table_feeds(table.0.id).next().unwrap().id;
-    let feed_version = cluster.get_node(0).get_map().feeds.version;
-    let barriers = CatalogRequest::CompleteFeedBarriers { feed_version, start: Timestamp(1), end: Timestamp(1) };
-    cluster.execute_request(0, ClientRequest::Catalog(barriers)).unwrap();
-    cluster.advance_time(SECOND);
-    let leader = cluster.find_leader(table.0.root_group_id);
-    let coordinator = (leader + 1) % 3;
-    let request = GroupRequest::Feed(Box::new(FeedRequest::Backfill { feed_id, range: table.0.id.get_range() }));
-    let job = ClientRequest::Job(Box::new(JobRequest::Call { group_id: None, request }));
-    let result = cluster.execute_request(coordinator, job);
-    assert!(matches!(result, Ok(ClientResponse::Job(JobResponse::Call(Ok(_))))), "result={result:?}");
-    let [leader_cost, coordinator_cost] = [leader, coordinator]
-        .map(|index| cluster.get_node(index).get_metrics().budget.costs[JobKind::Backfill as usize]);
-    assert!(!leader_cost.is_zero());
-    assert!(2 * coordinator_cost < leader_cost, "known issue 667: {coordinator_cost:?} of leader_cost={leader_cost:?}");
 }
 
 /// Every frame for the node waits behind the appends. These links never close, so no append is sent twice.
