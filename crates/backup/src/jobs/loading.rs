@@ -6,7 +6,7 @@ use crate::cluster::requests::{
 };
 use crate::format::block::divide_into_batches;
 use crate::{BackupError, Host, Result};
-use coppicedb_model::{Item, Key, KeyPosition, KeyRange, KeySchema, TableId, WriteAction, WriteKind};
+use coppicedb_model::{Item, Key, KeySchema, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, GroupId, StoredTableName, TableChange, TablePublication, TableRecord,
     TableSettings,
@@ -70,22 +70,23 @@ impl NewTable {
     }
 }
 
-/// Divides an empty table into up to `max_part_count` equal ranges, each in another group. A range that cannot move
-/// stays, which only slows the job.
+/// Divides an empty table, and each of its indexes, into up to `max_part_count` equal ranges, each in another group. A
+/// range that cannot move stays, which only slows the job.
 pub(crate) async fn spread_table(host: &impl Host, table_id: TableId, max_part_count: usize) {
     let map = host.get_map();
-    let mut group_ids = list_data_groups(&map);
-    group_ids.sort_by_key(|&id| map.tables.get(&table_id).is_some_and(|table| id < table.root_group_id));
-    group_ids.truncate(max_part_count);
-    let get_bound = |index: usize| match u64::try_from(((index as u128) << 64) / group_ids.len() as u128) {
-        Ok(hash) => KeyPosition { table_id, hash }.to_boundary(),
-        Err(_) => table_id.get_range().end,
+    let indexes = map.tables.get(&table_id).into_iter().flat_map(|table| &table.settings.indexes);
+    let spread_keys = async |table_id: TableId| {
+        let mut group_ids = list_data_groups(&map);
+        group_ids.sort_by_key(|&id| map.tables.get(&table_id).is_some_and(|table| id < table.root_group_id));
+        group_ids.truncate(max_part_count);
+        let place_range = async |index: usize| {
+            let range = table_id.get_hash_part(index, group_ids.len());
+            call_archive(host, None, ArchiveRequest::PlaceRange { range, destination: group_ids[index] }).await.ok();
+        };
+        stream::iter(1..group_ids.len()).for_each_concurrent(PLACEMENT_CONCURRENCY, place_range).await;
     };
-    let place_range = async |index: usize| {
-        let range = KeyRange { start: get_bound(index), end: get_bound(index + 1) };
-        call_archive(host, None, ArchiveRequest::PlaceRange { range, destination: group_ids[index] }).await.ok();
-    };
-    stream::iter(1..group_ids.len()).for_each_concurrent(PLACEMENT_CONCURRENCY, place_range).await;
+    let table_ids = [table_id].into_iter().chain(indexes.map(|index| index.feed_id));
+    stream::iter(table_ids).for_each_concurrent(SOURCE_GROUP_CONCURRENCY, spread_keys).await;
 }
 
 /// Calls [`spread_table`] with each table and its part count. Even an empty range waits for a paced pass over its source's

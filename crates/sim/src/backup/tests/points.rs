@@ -3,10 +3,12 @@
 use super::*;
 use crate::simulation::Simulation;
 use coppicedb_backup::GapCause;
+use coppicedb_controller::AdminResponse;
 use coppicedb_model::{Direction, IndexProjection, IndexSchema, KeyAttribute, KeyType};
 use coppicedb_node::REQUEST_TIMEOUT;
 use coppicedb_protocol::{
     BACKUP_TABLE_NAME, ClientRequest, ClientResponse, ClusterMap, IndexRecord, JOB_TABLE_NAME, ScanRequest,
+    SplitLimits, format_feed_table_name,
 };
 use futures::{FutureExt, future::RemoteHandle};
 
@@ -653,6 +655,36 @@ fn test_restore_whose_index_entries_meet_full_disks_fails_and_deletes_its_tables
         (0..MACHINE_COUNT).for_each(|index| check.simulation.get_world().stop_process(index, Termination::PowerLoss));
         (0..MACHINE_COUNT).for_each(|index| check.simulation.get_world().start_process(index));
         check.check_restore_ends_on_full_disks().await
+    });
+}
+
+#[test]
+fn test_restore_spreads_each_index_before_it_loads_the_table() {
+    let prevent_splits = |profile: &mut Profile| {
+        profile.settings.split_limits = SplitLimits { size_bytes: 1 << 40, write_rate: u32::MAX, read_rate: u32::MAX };
+    };
+    run_test_with_profile(TEST_TIMEOUT, prevent_splits, async |check| {
+        // No item has an entry, so only the job can divide the index.
+        let hash_attributes = vec![KeyAttribute { name: "absent".into(), key_type: KeyType::Number }];
+        let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+        check.change_table(TableChange::CreateIndex(IndexRecord::new("by_absent".into(), schema, false))).await?;
+        let table_id = check.get_table_id(TABLE_NAME).await?;
+        for hash_key in 0..200 {
+            check.simulation.write_item(ItemAddress::new(table_id, hash_key, 0).build_put(0, 100_000, None)).await?;
+        }
+        let time = check.wait_until_archived().await?.latest_restorable_time;
+        check.start_restore(time, "-copy").await?;
+        // No node runs the feeds, so the job does not end.
+        check.sleep_seconds(60).await;
+        let map = check.simulation.get_map().context("no node has a map")?;
+        let table = map.tables.values().find(|table| table.get_job_id().is_some()).context("the job has no table")?;
+        let request = AdminRequest::Tree { table: format_feed_table_name(table.settings.indexes[0].feed_id) };
+        let Some(AdminResponse::Tree(tree)) = check.simulation.send_admin_request(request).await else {
+            anyhow::bail!("the index has no tree")
+        };
+        let group_ids = std::collections::BTreeSet::from_iter(tree.partitions.iter().map(|leaf| leaf.group_id));
+        ensure!(group_ids.len() > 1, "the index is in group_ids={group_ids:?}");
+        Ok(())
     });
 }
 
