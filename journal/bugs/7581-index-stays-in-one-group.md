@@ -14,4 +14,4 @@ The design spreads an index before its backfill, and only streams did so. The sp
 The hidden table of an index gets the warm throughput of its table, and follows its changes. For a backfill it gets more, in proportion to the cluster's data, and the first page waits up to 15 s for that spread.
 Afterwards it returns to the table's value, so that its leaves can merge. `test_index_is_spread_for_the_throughput_of_its_table` and `test_index_is_spread_before_its_backfill` fail without the fix.
 
-DescribeTable's `WarmThroughput.Status` covers only the table. A restore spreads its indexes only by their table's warm throughput.
+[Bug 686](7686-index-reports-a-false-warm-throughput.md) added the status of an index, and [bug 662](7662-restore-with-indexes-exceeds-the-memory.md) the spread of a restored one.

@@ -2,7 +2,7 @@
 
 **Found by** the independent test of connectors. This bug is open.
 
-**Symptom.** Thirteen requests differ. Those that an application could notice: an index's own `WarmThroughput` and `attribute_type` of a value are refused, an empty index key in a transaction cancels it instead of failing its validation, and a Query that reaches `Limit` at its last possible key has a `LastEvaluatedKey`. Most others accept what DynamoDB refuses. The expected results come from its API reference and from other projects' tests.
+**Symptom.** Thirteen requests differ. Those that an application could notice: an index's own `WarmThroughput` ([since fixed](7686-index-reports-a-false-warm-throughput.md)) and `attribute_type` of a value are refused, an empty index key in a transaction cancels it instead of failing its validation, and a Query that reaches `Limit` at its last possible key has a `LastEvaluatedKey`. Most others accept what DynamoDB refuses. The expected results come from its API reference and from other projects' tests.
 
 **Cause, from reading.** Each has its own, in `api/src/operations`.
 

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// DynamoDB's limit on the tags of one table.
 pub const MAX_TAG_COUNT: usize = 50;
+/// The first format version that has [`TableSettings::index_warm_rates`].
+pub const INDEX_WARM_THROUGHPUT_FORMAT_VERSION: u32 = 10;
 
 /// The properties of a table that its owner can change.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,10 @@ pub struct TableSettings {
     pub warm_throughput: Option<WarmThroughput>,
     /// The stream of the table's changes.
     pub stream: StreamSettings,
+    /// The read and write rates of the global indexes that have a warm throughput of their own, by name. It is empty
+    /// before [`INDEX_WARM_THROUGHPUT_FORMAT_VERSION`], and only the binary encoding has it.
+    #[serde(skip)]
+    pub index_warm_rates: BTreeMap<String, (u64, u64)>,
 }
 
 /// Item reads and writes per second that a table is prepared for.
@@ -54,6 +60,8 @@ enum StoredSettings {
     Version8Unprotected(Version8Settings),
     Version8Protected(Version8Settings),
     Version9(#[serde(with = "TableSettings")] TableSettings),
+    /// Only for a table with `index_warm_rates`.
+    Version10(#[serde(with = "TableSettings")] TableSettings, BTreeMap<String, (u64, u64)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,7 +77,10 @@ impl Serialize for TableSettings {
         if serializer.is_human_readable() {
             return Self::serialize(self, serializer);
         }
-        StoredSettings::Version9(self.clone()).serialize(serializer)
+        if self.index_warm_rates.is_empty() {
+            return StoredSettings::Version9(self.clone()).serialize(serializer);
+        }
+        StoredSettings::Version10(self.clone(), self.index_warm_rates.clone()).serialize(serializer)
     }
 }
 
@@ -82,6 +93,7 @@ impl<'de> Deserialize<'de> for TableSettings {
             StoredSettings::Version8Unprotected(settings) => (false, settings),
             StoredSettings::Version8Protected(settings) => (true, settings),
             StoredSettings::Version9(settings) => return Ok(settings),
+            StoredSettings::Version10(settings, index_warm_rates) => return Ok(Self { index_warm_rates, ..settings }),
         };
         let Version8Settings { time_to_live_attribute, tags, provisioned_throughput, split_limits } = settings;
         Ok(Self {
@@ -96,6 +108,14 @@ impl<'de> Deserialize<'de> for TableSettings {
 }
 
 impl TableSettings {
+    /// Returns the warm throughput of the index `name`, which is its own or else the table's.
+    pub fn get_index_warm_throughput(&self, name: &str) -> Option<WarmThroughput> {
+        let own_rates = self.index_warm_rates.get(name);
+        own_rates
+            .map(|&(read_rate, write_rate)| WarmThroughput { read_rate, write_rate, is_spreading: false })
+            .or(self.warm_throughput)
+    }
+
     /// Applies `change` without checking any limit. The error is a message for the client.
     pub fn apply_change(&mut self, change: TableChange) -> Result<(), String> {
         match change {
@@ -122,7 +142,15 @@ impl TableSettings {
             TableChange::CreateIndex(index) => {
                 self.indexes.push(IndexRecord { feed_id: IndexRecord::NO_FEED, ..index })
             }
-            TableChange::DeleteIndex(name) => self.indexes.retain(|index| index.name != name),
+            TableChange::DeleteIndex(name) => {
+                self.indexes.retain(|index| index.name != name);
+                self.index_warm_rates.remove(&name);
+            }
+            TableChange::SetIndexWarmThroughput { name, read_rate, write_rate } => {
+                let current = self.get_index_warm_throughput(&name).unwrap_or_default();
+                let rates = (read_rate.unwrap_or(current.read_rate), write_rate.unwrap_or(current.write_rate));
+                self.index_warm_rates.insert(name, rates);
+            }
             TableChange::SetIndexThroughput(name, throughput) => {
                 let index = self.indexes.iter_mut().find(|index| index.name == name);
                 index.into_iter().for_each(|index| index.provisioned_throughput = Some(throughput));
@@ -186,6 +214,10 @@ pub enum TableChange {
     /// Makes the whole update find no table, unless it has this id and these values of tags. `None` is an absent tag.
     /// Since format version 10.
     RequireTags(TableId, BTreeMap<String, Option<String>>),
+    /// Like `SetWarmThroughput`, for the global index `name`. It can follow that index's `CreateIndex`. Since format
+    /// version 10.
+    #[allow(missing_docs)]
+    SetIndexWarmThroughput { name: String, read_rate: Option<u64>, write_rate: Option<u64> },
 }
 
 impl TableChange {
@@ -198,7 +230,9 @@ impl TableChange {
     /// Returns the index that the change needs, unless `settings` has it.
     pub fn find_missing_index(&self, settings: &TableSettings) -> Option<&str> {
         let (name, can_be_local) = match self {
-            Self::DeleteIndex(name) | Self::SetIndexThroughput(name, _) => (name, false),
+            Self::DeleteIndex(name) | Self::SetIndexThroughput(name, _) | Self::SetIndexWarmThroughput { name, .. } => {
+                (name, false)
+            }
             Self::RebuildIndexes(Some(name)) => (name, true),
             _ => return None,
         };

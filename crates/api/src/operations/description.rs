@@ -2,7 +2,7 @@
 
 use super::call::Call;
 use super::decoding::{decode_input, require_range};
-use super::index_definitions::{describe_index, describe_key_schema, describe_throughput};
+use super::index_definitions::{describe_index, describe_key_schema, describe_throughput, describe_warm_throughput};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::table_cache::{format_table_arn, parse_table_name};
@@ -68,10 +68,14 @@ impl<B: Backend> Call<'_, B> {
                 "Status": if record.is_spreading() { "UPDATING" } else { "ACTIVE" },
             },
         });
+        let map = self.server.backend.get_cluster_map();
         for (member, is_local) in [("GlobalSecondaryIndexes", false), ("LocalSecondaryIndexes", true)] {
             let indexes = settings.indexes.iter().zip(&all_statistics).filter(|(index, _)| index.is_local == is_local);
-            let indexes: Vec<_> =
-                indexes.map(|(index, &statistics)| describe_index(index, &description, statistics)).collect();
+            let indexes: Vec<_> = indexes
+                .map(|(index, &statistics)| {
+                    describe_index(index, &description, statistics, describe_warm_throughput(index, record, &map))
+                })
+                .collect();
             if !indexes.is_empty() {
                 description[member] = indexes.into();
             }

@@ -107,14 +107,23 @@ impl ProvisionedThroughput {
 
 #[derive(Clone, Copy, Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
-struct WarmThroughput {
+pub(super) struct WarmThroughput {
     read_units_per_second: Option<i64>,
     write_units_per_second: Option<i64>,
 }
 
 impl WarmThroughput {
-    /// A unit counts as one item of any size.
     fn to_change(self) -> ApiResult<TableChange> {
+        self.to_rates().map(|(read_rate, write_rate)| TableChange::SetWarmThroughput { read_rate, write_rate })
+    }
+
+    pub fn to_index_change(self, index_name: &str) -> ApiResult<TableChange> {
+        let (read_rate, write_rate) = self.to_rates()?;
+        Ok(TableChange::SetIndexWarmThroughput { name: index_name.into(), read_rate, write_rate })
+    }
+
+    /// Returns the read and the write rate. A unit counts as one item of any size.
+    fn to_rates(self) -> ApiResult<(Option<u64>, Option<u64>)> {
         let get_rate = |name, units: Option<i64>| {
             units.map(|units| require_range(name, units, 1..=i64::MAX).map(|units| units as u64)).transpose()
         };
@@ -123,7 +132,7 @@ impl WarmThroughput {
         if read_rate.or(write_rate).is_none() {
             return Err(ApiError::from_invalid_input("WarmThroughput needs ReadUnitsPerSecond or WriteUnitsPerSecond"));
         }
-        Ok(TableChange::SetWarmThroughput { read_rate, write_rate })
+        Ok((read_rate, write_rate))
     }
 }
 
@@ -168,11 +177,14 @@ impl TableInput {
         throughput.into_units().map(Some)
     }
 
-    fn take_indexes(&mut self, definitions: &[AttributeDefinition]) -> ApiResult<Vec<IndexRecord>> {
+    /// Returns the indexes, and the changes that set their warm throughputs.
+    fn take_indexes(&mut self, definitions: &[AttributeDefinition]) -> ApiResult<(Vec<IndexRecord>, Vec<TableChange>)> {
         let local_indexes = collect_elements("LocalSecondaryIndexes", self.local_secondary_indexes.take())?;
         let global_indexes = collect_elements("GlobalSecondaryIndexes", self.global_secondary_indexes.take())?;
         let local_records = local_indexes.into_iter().map(|index| index.into_record(true, definitions));
-        local_records.chain(global_indexes.into_iter().map(|index| index.into_record(false, definitions))).collect()
+        let changes = global_indexes.iter().filter_map(IndexInput::build_warm_change).collect::<ApiResult<_>>()?;
+        let global_records = global_indexes.into_iter().map(|index| index.into_record(false, definitions));
+        Ok((local_records.chain(global_records).collect::<ApiResult<_>>()?, changes))
     }
 }
 
@@ -234,6 +246,17 @@ impl<B: Backend> Call<'_, B> {
         Ok(parse_table_name("TableName", &input.table_name)?.into())
     }
 
+    /// Refuses the `changes` that a node of the previous release could not decode.
+    fn check_format_version(&self, changes: &[TableChange]) -> ApiResult {
+        if changes.iter().any(|change| matches!(change, TableChange::SetIndexWarmThroughput { .. }))
+            && !self.server.backend.is_format_version_active(coppicedb_protocol::INDEX_WARM_THROUGHPUT_FORMAT_VERSION)
+        {
+            let message = "the WarmThroughput of an index is available once the cluster's upgrade is finalized";
+            return Err(ApiError::from_invalid_input(message));
+        }
+        Ok(())
+    }
+
     pub async fn create_table(&self) -> ApiResult<Value> {
         let mut input = TableInput::decode(self.request.body)?;
         refuse_parameters([("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates.is_some())])?;
@@ -241,7 +264,9 @@ impl<B: Backend> Call<'_, B> {
         let elements = require_parameter("KeySchema", input.key_schema.take())?.into_elements("KeySchema", 1)?;
         let definitions = require_parameter("AttributeDefinitions", input.attribute_definitions.take())?;
         let definitions = definitions.into_elements("AttributeDefinitions", 1)?;
-        let (key_schema, indexes) = (build_key_schema(&elements, &definitions)?, input.take_indexes(&definitions)?);
+        let key_schema = build_key_schema(&elements, &definitions)?;
+        let (indexes, index_changes) = input.take_indexes(&definitions)?;
+        self.check_format_version(&index_changes)?;
         check_definition_count(&definitions, &key_schema, &indexes)?;
         let mut settings = TableSettings {
             indexes,
@@ -250,8 +275,9 @@ impl<B: Backend> Call<'_, B> {
             tags: input.tags.map(collect_tags).transpose()?.unwrap_or_default(),
             ..TableSettings::default()
         };
-        if let Some(throughput) = input.warm_throughput {
-            settings.apply_change(throughput.to_change()?).map_err(ApiError::from_invalid_input)?;
+        for change in input.warm_throughput.map(WarmThroughput::to_change).transpose()?.into_iter().chain(index_changes)
+        {
+            settings.apply_change(change).map_err(ApiError::from_invalid_input)?;
         }
         if let Some(stream) = input.stream_specification.filter(|stream| stream.stream_enabled) {
             settings.stream.apply_change(stream.into_change()?).map_err(ApiError::from_invalid_input)?;
@@ -292,6 +318,7 @@ impl<B: Backend> Call<'_, B> {
             let message = "UpdateTable needs GlobalSecondaryIndexUpdates, StreamSpecification, BillingMode, ProvisionedThroughput, WarmThroughput or DeletionProtectionEnabled";
             return Err(ApiError::from_invalid_input(message));
         }
+        self.check_format_version(&changes)?;
         let has_index_change =
             changes.iter().any(|change| matches!(change, TableChange::CreateIndex(_) | TableChange::DeleteIndex(_)));
         let request = CatalogRequest::Update { name: name.into(), changes, call: self.compute_identity() };

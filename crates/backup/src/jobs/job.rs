@@ -183,6 +183,8 @@ impl JobKind {
                     let key_schema = table.key_schema.clone();
                     let mut settings = table.settings.clone();
                     settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
+                    // This cluster's format version may not have them. The job spreads each index as it does the table.
+                    settings.index_warm_rates.clear();
                     // A table of some hash keys is temporary and small.
                     if !scope.hash_keys.is_empty() {
                         (settings.is_deletion_protected, settings.warm_throughput) = (false, None);

@@ -306,7 +306,14 @@ impl Controller {
         if !changes.iter().all(|change| change.matches_table(table.id, &table.settings)) {
             return CatalogResponse::NotFound;
         }
-        if let Some(name) = changes.iter().find_map(|change| change.find_missing_index(&table.settings)) {
+        let is_created_by = |name: &str, earlier_changes: &[TableChange]| {
+            earlier_changes.iter().any(|change| matches!(change, TableChange::CreateIndex(index) if index.name == name))
+        };
+        let find_missing_index = |position: usize| {
+            let name = changes[position].find_missing_index(&table.settings);
+            name.filter(|name| !is_created_by(name, &changes[..position]))
+        };
+        if let Some(name) = (0..changes.len()).find_map(find_missing_index) {
             return CatalogResponse::IndexNotFound(name.into());
         }
         if changes.iter().any(|change| matches!(change, TableChange::SetTimeToLive { is_enabled: false, .. })) {
@@ -316,6 +323,11 @@ impl Controller {
             matches!(change, TableChange::RebuildIndexes(_) | TableChange::ChangeStream(StreamChange::Replace))
         };
         let limit_factor = if changes.iter().all(is_replacement) { REPLACEMENT_LIMIT_FACTOR } else { 1 };
+        let find_warmed_index = |change: &TableChange| match change {
+            TableChange::SetIndexWarmThroughput { name, .. } => Some(table.settings.find_index(name)?.feed_id),
+            _ => None,
+        };
+        let warmed_feed_ids: Vec<TableId> = changes.iter().filter_map(find_warmed_index).collect();
         let mut table = (*table).clone();
         let result = changes.into_iter().try_for_each(|change| table.settings.apply_change(change));
         if let Err(message) = result.and_then(|()| table.validate_indexes()) {
@@ -325,7 +337,13 @@ impl Controller {
             return refusal;
         }
         match table.settings.tags.len() {
-            0..=MAX_TAG_COUNT => self.write_table_if_it_fits(context, table),
+            0..=MAX_TAG_COUNT => {
+                let response = self.write_table_if_it_fits(context, table);
+                if matches!(response, CatalogResponse::Table(_)) {
+                    self.spread_indexes_again(context, &warmed_feed_ids);
+                }
+                response
+            }
             tag_count => {
                 CatalogResponse::Invalid(format!("tag_count={tag_count} exceeds the limit of {MAX_TAG_COUNT}"))
             }

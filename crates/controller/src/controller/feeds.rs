@@ -6,7 +6,7 @@
 
 use super::Controller;
 use crate::versioned_map::Record;
-use coppicedb_model::{KeyAttribute, KeyPosition, KeyRange, KeySchema, KeyType, TableId};
+use coppicedb_model::{KeyAttribute, KeyRange, KeySchema, KeyType, TableId};
 use coppicedb_protocol::{
     FeedBarrier, FeedDefinition, FeedRecord, FeedSchema, INDEXED_TABLE_TAG, IndexRecord, LeaderContext, TableRecord,
     TableSettings, Timestamp, WarmThroughput, format_feed_table_name,
@@ -82,15 +82,29 @@ impl Controller {
         self.state.put_table(hidden_table);
     }
 
-    /// Returns the throughput for which a new index of `source` is spread: that of `source`, or more for a backfill, which
+    /// Spreads the indexes whose warm throughput was set to its previous value, as after nodes were added.
+    pub(super) fn spread_indexes_again(&mut self, context: &mut LeaderContext<'_>, feed_ids: &[TableId]) {
+        for &feed_id in feed_ids {
+            if self.state.get_map().tables.get(&feed_id).is_some_and(|table| !table.is_spreading()) {
+                self.change_hidden_table(feed_id, |settings| {
+                    settings.warm_throughput.iter_mut().for_each(|throughput| throughput.is_spreading = true);
+                });
+                self.state.write_version(context);
+            }
+        }
+    }
+
+    /// Returns the throughput for which the new `index` of `source` is spread: its warm throughput, or more for a backfill, which
     /// would otherwise deliver all entries to one group. The size of the cluster's data bounds that of `source`.
-    fn plan_index_throughput(&self, source: &TableRecord, is_backfilling: bool) -> Option<WarmThroughput> {
+    fn plan_index_throughput(&self, source: &TableRecord, index: &IndexRecord) -> Option<WarmThroughput> {
         let limits = self.state.get_map().get_split_limits(source.id);
         let size_bytes: u64 = self.observations.groups.values().map(|group| group.load.size_bytes).sum();
-        let leaf_count = if is_backfilling { size_bytes / limits.size_bytes.max(1) } else { 0 };
+        let leaf_count = if index.is_backfilling { size_bytes / limits.size_bytes.max(1) } else { 0 };
         let backfill_rate = leaf_count.min(MAX_BACKFILL_RANGE_COUNT as u64) * u64::from(limits.write_rate);
-        let (read_rate, write_rate) =
-            source.settings.warm_throughput.map_or((0, 0), |warm| (warm.read_rate, warm.write_rate));
+        let (read_rate, write_rate) = source
+            .settings
+            .get_index_warm_throughput(&index.name)
+            .map_or((0, 0), |warm| (warm.read_rate, warm.write_rate));
         let write_rate = write_rate.max(backfill_rate);
         (read_rate > 0 || write_rate > 0).then_some(WarmThroughput { read_rate, write_rate, is_spreading: true })
     }
@@ -98,11 +112,7 @@ impl Controller {
     /// Divides the keys of `table_id` into the ranges that a backfill reads concurrently.
     fn plan_backfill(&self, table_id: TableId) -> Vec<KeyRange> {
         let range_count = self.state.get_map().iterate_active_data_groups().count().clamp(1, MAX_BACKFILL_RANGE_COUNT);
-        let get_bound = |index: usize| match u64::try_from(((index as u128) << 64) / range_count as u128) {
-            Ok(hash) => KeyPosition { table_id, hash }.to_boundary(),
-            Err(_) => table_id.get_range().end,
-        };
-        (0..range_count).map(|index| KeyRange { start: get_bound(index), end: get_bound(index + 1) }).collect()
+        (0..range_count).map(|index| table_id.get_hash_part(index, range_count)).collect()
     }
 
     /// Adds the changes that give each index of `table` a feed, and delete the indexes that it no longer has. `previous`
@@ -117,10 +127,11 @@ impl Controller {
             if previous.is_some_and(|previous| previous.settings.split_limits != table.settings.split_limits) {
                 self.change_hidden_table(feed.id, |settings| settings.split_limits = table.settings.split_limits);
             }
-            let throughput = table.settings.warm_throughput;
+            let get_throughput = |table: &TableRecord| table.settings.get_index_warm_throughput(&feed.definition.name);
             if feed.get_stream().is_none()
-                && previous.is_some_and(|previous| previous.settings.warm_throughput != throughput)
+                && previous.is_some_and(|previous| get_throughput(previous) != get_throughput(table))
             {
+                let throughput = get_throughput(table).map(|warm| WarmThroughput { is_spreading: true, ..warm });
                 self.change_hidden_table(feed.id, |settings| settings.warm_throughput = throughput);
             }
         }
@@ -130,7 +141,7 @@ impl Controller {
             let definition = FeedDefinition { table_id: source.id, name, schema, parent_id: None };
             index.is_backfilling = previous.is_some();
             let unfilled_ranges = if index.is_backfilling { self.plan_backfill(source.id) } else { Vec::new() };
-            let throughput = self.plan_index_throughput(&source, index.is_backfilling);
+            let throughput = self.plan_index_throughput(&source, index);
             let feed = self.add_feed(&source, definition, source.created_unix_ms, throughput);
             index.feed_id = feed.id;
             self.put_feed(FeedRecord { unfilled_ranges, ..feed });
@@ -154,7 +165,11 @@ impl Controller {
             let index = table.settings.indexes.iter_mut().find(|index| index.feed_id == feed_id);
             index.into_iter().for_each(|index| index.is_backfilling = false);
             // The leaves that only the backfill needed may merge again.
-            self.change_hidden_table(feed_id, |settings| settings.warm_throughput = table.settings.warm_throughput);
+            let throughput = table.settings.get_index_warm_throughput(&feed.definition.name);
+            self.change_hidden_table(feed_id, |settings| {
+                let is_spreading = settings.warm_throughput.is_some_and(|warm| warm.is_spreading);
+                settings.warm_throughput = throughput.map(|warm| WarmThroughput { is_spreading, ..warm });
+            });
             self.state.put_table(table);
         }
         self.put_feed(FeedRecord { unfilled_ranges, ..(*feed).clone() });
