@@ -47,3 +47,4 @@ That takes no time in the test, but blocks a real node. With the expiry alone, 2
 A write that waits for a throttled migration or a full batch can get a second try after 2.5 s, which finds the retry record of the first. The first's answer now counts.
 
 **Cost.** A request that would have been served after 2 to 2.5 s at its leader is now sent again. The fix was not run on a cluster of that size.
+Three local nodes with starved threads and up to 6,000 connections did not reach the new limit, because the limits of their gateways refused the excess first.

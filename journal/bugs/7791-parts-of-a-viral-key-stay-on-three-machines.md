@@ -68,3 +68,4 @@ Five destinations then had 2,500-3,900 and needed a second round. In a trace of 
 This costs a further round, and did not shape the run on 500 machines, whose first owner finished 42 migrations.
 
 The reports do show that a thread is saturated. But they cannot tell a viral range on a slow machine from an ordinary load there, which a wide plan would scatter for nothing. Only the gateways know what waits for a group, and no message carries that.
+`test_saturated_leader_reports_the_load_that_it_is_offered` is expected to fail: a leader that is offered 2,000 Queries/s reports 542.

@@ -127,3 +127,28 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
         assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
     }
 }
+
+/// The controller sizes its plan by this rate. The excess waits at the gateway, where the leader cannot count it.
+#[test]
+#[should_panic(expected = "known issue 791")]
+fn test_saturated_leader_reports_the_load_that_it_is_offered() {
+    for (offered_rate, message) in [(100, "the control has failed"), (2_000, "known issue 791")] {
+        let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
+        let table = Table::create_table(&mut cluster);
+        table.put_items(&mut cluster, 0, 0..1, 0);
+        cluster.advance_time(5 * SECOND);
+        let group_id = table.0.root_group_id;
+        let gateway = (cluster.find_leader(group_id) + 1) % 3;
+        // A leader serves 500 Queries/s.
+        cluster.scan_duration = Some(Duration::from_millis(2));
+        let range = coppicedb_model::KeyRange::from_prefix(coppicedb_model::get_hash_prefix(&table.build_key(0)));
+        let query = ScanRequest { range, direction: Direction::Forward, max_item_count: 1, max_size_bytes: 1 << 20 };
+        for _ in 0..3 * offered_rate {
+            cluster.submit_request(gateway, ClientRequest::Query(query.clone(), 1));
+            cluster.advance_time(SECOND / offered_rate);
+        }
+        let leaders = cluster.iterate_nodes().flat_map(|(_, node)| node.iterate_partition_leaders());
+        let read_rate: f64 = leaders.map(|(.., leader)| leader.get_load(MonotonicTime(0)).read_rate).sum();
+        assert!(read_rate > f64::from(offered_rate) / 2.0, "{message}: read_rate={read_rate:.0}");
+    }
+}
