@@ -56,4 +56,7 @@ The sample now stays until another replaces it (`test_first_retry_of_a_client_wi
 
 **What remains.** Time inside or behind an HTTP proxy, which only a signed deadline could cover. The first request of a connection without TLS, whose handshake can end as late as its data arrives. A connection whose only samples were signed long before they were sent, or whose client's clock has just jumped ahead. A slow connect still hides as much delay from a retry, or from a client whose clock is ahead.
 
+In each of these, a prompt client whose clock is behind by the delay sends the same bytes at the same time, and has shown no other clock on that connection. A refusal would meet each of its retries again.
+`test_write_that_a_proxy_has_delayed_is_refused` is expected to fail.
+
 **Tests.** `api/tests/protocol/delayed_writes.rs`. Five of its first seven tests failed before the fix, and the other two cover ordinary use. Three more, and that of the slow upload, failed with the first version.

@@ -33,4 +33,4 @@ a history that was confirmed later, and the one that the restoring cluster write
 
 **What remains.** A block-level copy with the same key, addresses and machine ids, as shown above. A directory that release 0.2.0 ran last records no key, so its copy passes with any key; the same holds for [298](7298-upgraded-copy-continues-the-backup.md).
 
-**Tests.** The last three of `histories.rs`.
+**Tests.** The last three of `histories.rs`. `test_exact_copy_does_not_continue_the_backup` is expected to fail.

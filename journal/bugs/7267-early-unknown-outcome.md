@@ -34,3 +34,16 @@ The checkers of `tests/promises`, the simulator and `coppice bench` are unchange
 That still holds, and it is stricter than P7.
 
 The expected failure is back as `test_possible_copy_that_is_shed_gets_its_unknown_outcome_after_the_lifetime_of_its_original`, because a narrower promise is no fix. The withdrawn fix above is the attempt that failed.
+
+## A second attempt
+
+It delayed the 500 only for a request that can be a copy: one from a proxy, or from an SDK that resends. The expected failure passed, and other clients were not affected.
+Five real nodes ran with two of them down, so that 5 of 15 tables had no quorum. A pool of 25 connections with the headers of the SDK for C++ wrote to all tables for 20 s.
+
+| | Successful writes | 500 |
+| --- | --- | --- |
+| Without the delay | 45,223 | 22,438 |
+| With it, two runs | 231 and 203 | 100 and 100 |
+
+Each write to an unavailable table holds a connection for 6 s, so the healthy tables lose over 99% of their writes. Every client behind the shipped proxies would have that. The attempt was not kept.
+No shorter delay is conclusive: the gateway cannot reach the original's group to fence it, and has the same input whether or not an original exists.

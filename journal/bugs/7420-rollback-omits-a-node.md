@@ -58,7 +58,9 @@ By reading, the later map can still reach a member of the omitted node's groups 
 | Case | Attempt | Result |
 | --- | --- | --- |
 | No `--history`, and every group has an omitted voter | Refuse as soon as most voters of a group were rolled back. | `test_two_restored_voters_are_repaired_by_the_third` fails. Two old disks in a cluster of three are the same execution as that rollback, and the cluster must repair them. |
-| Snapshots of running nodes, under two seconds old | None was built. | A proof for every write needs a synced stamp of each peer before each acknowledgment, which is a second sync on the path of a write. Such snapshots tear transactions even if no node is left out. |
+| Snapshots of running nodes, under two seconds old | Take a new `--history` for a proof, without a lost stamp. | The expected failure passes, and six other tests fail. Among them are a correct rollback to snapshots of running nodes, and a name that stays configured. Those disks differ from the late ones only in writes that no stamp covers yet. |
+| The same | Store and send a stamp in every turn, and not twice a second. | The expected failure passes, but six tests never ended, which was not traced. A stamp would still follow the acknowledgment of its write. To precede it takes a second sync for each write, or in each frame a counter of every node that the write depends on. |
 | Before the upgrade is finalized | Exchange stamps at format version 9 too. | A node of 0.2.0 logged that it drops those frames as malformed, with all other messages in them. An omitted node of that release cannot refuse anything. Stamps between upgraded nodes only are possible, but would change the frozen format 9. |
 
 **Tests.** `crates/node/tests/cluster/incomplete_rollbacks.rs` has the incomplete rollbacks, and the ordinary restores and power losses that must stop no node. The simulator's seeds from 1,500,000,000 on omit a machine under faults.
+`test_named_rollback_by_less_than_the_age_of_the_stamps_notices_an_omitted_node` is expected to fail.

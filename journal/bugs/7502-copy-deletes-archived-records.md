@@ -24,4 +24,4 @@ The fingerprint is not a part of the owner's id, because every owner would have 
 
 After a change of the cluster key, nothing expires in the archive until the operator passes `--take-over`.
 
-An exact clone with the same key gets the same input as the original after a restart, so it deletes like the original. The report also proposed to delay a shortened retention for archived objects, which would only slow such a clone down. That was not built.
+An exact clone with the same key gets the same input as the original after a restart, so it deletes like the original. `test_exact_copy_deletes_no_object_of_its_original` is expected to fail. The report also proposed to delay a shortened retention for archived objects, which would only slow such a clone down. That was not built.

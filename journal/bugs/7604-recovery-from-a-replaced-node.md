@@ -56,3 +56,4 @@ The other tests name only the node that gets the command, so they still check th
 - A rollback of all disks can lose the controller's majority before that has elected a leader. If the operator then removes all other restored nodes and leaves a later node running, the last one takes that node's map. Its input is the same as A's.
 - If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
 - If the network separates A from D, and the operator leaves D out of `--remaining-nodes`, the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.
+  A has the disk, the command and the messages of a cluster that D never joined, whose recovery it must accept. `test_recovery_is_refused_although_the_operator_omits_a_replacement_that_is_cut_off` is expected to fail.

@@ -35,4 +35,9 @@ A shorter window would lower that cost, and would let outages shorten a Query's 
 **Tests.** `router/tests/scripted/pages.rs`. `test_outages_that_delay_every_reply_do_not_shorten_a_query` and the three after it failed before the fix. The earlier expected failure now passes on a gateway that has served a Query.
 On one that has just started, it remains as `test_outages_that_delay_every_reply_since_the_start_of_a_gateway_do_not_shorten_a_query`.
 
+**Why that is a limit.** Outages that delay every reply by some time give the gateway the replies of a link with that round trip. On such a link no retry of a long Query is complete, so it must end early, after some number of failures. Outages that last as long then end it too.
+
+**A failed attempt** took a gateway's links for fast until a window had shown otherwise. The expected failure passed. But the three tests of links that are slow from the start failed, because their Query was refused.
+Such a cluster would refuse two long Queries in a row after each start of a gateway, and outages of over 10 s would still shorten a page.
+
 The shortest round trip made a long Query fail without end while round trips varied ([751](7751-long-query-fails-while-round-trips-vary.md)).

@@ -34,3 +34,5 @@ That test also found that a position in a shard which the undone history had cre
 
 An iterator is about 55 bytes longer, and its first GetRecords after an election of the controller takes two more reads. Nodes of release 0.2.0 reject the longer text, so it is issued only under format version 10.
 A consumer that resumes without a stored position, or with an iterator of version 9, gets no error. A stream that was enabled only in the undone history looks like a deleted one.
+Without a position, a resumed consumer sends the request of a new one, for which the same answer is right. A new `--history` could date the undone period, but a new consumer can start at a time within it too, and a resumed one at a time before it.
+`test_consumer_that_resumes_at_a_time_fails_after_a_rollback` is expected to fail.

@@ -407,6 +407,43 @@ fn test_cluster_with_another_key_deletes_no_object() {
     }
 }
 
+/// The copy has the state, the key and the instance id of its original, as the original has after a restart.
+#[test]
+#[should_panic(expected = "stated limit 502")]
+fn test_exact_copy_deletes_no_object_of_its_original() {
+    let original = TestCluster::new(3_600);
+    original.add_record(10);
+    original.sample_for(10);
+    assert!(original.move_records());
+    let copy = TestCluster {
+        map: original.map.clone(),
+        items: original.items.clone(),
+        watermarks: original.watermarks.clone(),
+        objects: original.objects.take().into(),
+        is_mounted: true.into(),
+        ..TestCluster::default()
+    };
+    copy.change_feed(|feed| feed.retention_seconds = 1);
+    copy.trim_records();
+    copy.delete_expired_objects();
+    original.objects.swap(&copy.objects);
+    assert_eq!(original.read_first_page(ShardStart::Oldest), Ok(vec![10]), "stated limit 502");
+}
+
+/// A new consumer sends the same request, and must get the same page.
+#[test]
+#[should_panic(expected = "stated limit 620")]
+fn test_consumer_that_resumes_at_a_time_fails_after_a_rollback() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(1_000_000);
+    let snapshot = cluster.items.borrow().clone();
+    cluster.add_record(2_000_000);
+    assert_eq!(cluster.read_first_page(ShardStart::Oldest), Ok(vec![1_000_000, 2_000_000]));
+    cluster.items.replace(snapshot);
+    cluster.add_record(4_000_000);
+    assert_ne!(cluster.read_first_page(ShardStart::Time(3)), Ok(vec![4_000_000]), "stated limit 620");
+}
+
 #[test]
 fn test_start_time_fails_only_if_a_later_record_was_deleted() {
     let cluster = TestCluster::new(10);

@@ -146,6 +146,18 @@ fn test_read_a_slow_upload_and_a_request_of_a_proxy_are_served() {
     });
 }
 
+/// A client whose clock is 10 s behind sends the same bytes at the same time, and its retries can get any connection.
+#[test]
+#[should_panic(expected = "stated limit 3:")]
+fn test_write_that_a_proxy_has_delayed_is_refused() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        let mut client = Client { extra_headers: "Via: 1.1 haproxy\r\n", ..Client::new(&fixture) };
+        assert_eq!(client.send_put(1, 0, 0).await, 200);
+        assert_ne!(client.send_put(1, 0, 10).await, 200, "stated limit 3: the write has applied");
+    });
+}
+
 #[test]
 fn test_large_write_that_is_delayed_as_a_whole_is_refused() {
     run_test(async {

@@ -513,6 +513,32 @@ fn test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_st
     assert_all_nodes_serve(&mut cluster, &tables, 7);
 }
 
+/// The runs are those of [`roll_back_to_unfinished_repair`], but node 0 runs with node 1 after the snapshots. Only the
+/// clock tells the two orders apart.
+#[test]
+fn test_omitted_node_undoes_no_rollback_to_a_run_that_preceded_its_own() {
+    let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
+    cluster.has_correct_clocks = true;
+    write_value(&mut cluster, &tables, 0, 1);
+    let current_images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    [1, 2].into_iter().for_each(|index| cluster.crash_node(index));
+    restore_nodes(&mut cluster, &old_images, &[0], Duration::ZERO);
+    cluster.start_node(2);
+    cluster.advance_time(6 * SECOND);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    cluster.crash_node(2);
+    restore_nodes(&mut cluster, &current_images, &[0], Duration::ZERO);
+    cluster.start_node(1);
+    cluster.advance_time(10 * SECOND);
+
+    cluster.crash_node(1);
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &[2, 0], Duration::ZERO);
+    cluster.start_node(1);
+    cluster.advance_time(20 * SECOND);
+    assert!(cluster.iterate_nodes().any(|(_, node)| node.has_rollback_conflict()));
+}
+
 /// The losses of the restored nodes then precede the name, as after the restore of a single disk.
 #[test]
 fn test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start() {
@@ -554,6 +580,23 @@ fn test_named_rollback_of_a_brief_run_notices_an_omitted_node() {
         assert!(cluster.get_node(omitted_index).has_rollback_conflict(), "node_count={node_count}");
         restore_nodes(&mut cluster, &images, &[omitted_index], 20 * SECOND);
         assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+/// The snapshots are of running nodes, and the cluster stops `delay` after its next writes.
+#[test]
+#[should_panic(expected = "stated limit 420")]
+fn test_named_rollback_by_less_than_the_age_of_the_stamps_notices_an_omitted_node() {
+    for (delay, message) in [(3 * SECOND, "the control has failed"), (Duration::from_millis(10), "stated limit 420")] {
+        let (mut cluster, tables, images) = create_cluster_with_images(NODE_COUNT, 1);
+        tables.iter().for_each(|table| table.put_items(&mut cluster, 0, 0..1, 1));
+        cluster.advance_time(delay);
+        cluster.crash_node(OMITTED_INDEX);
+        set_history(&mut cluster, 1);
+        restore_nodes(&mut cluster, &images, &[0, 1, 2, 3, 4], Duration::ZERO);
+        cluster.start_node(OMITTED_INDEX);
+        cluster.advance_time(15 * SECOND);
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, 0, 1), 0, "{message}");
     }
 }
 

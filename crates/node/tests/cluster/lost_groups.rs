@@ -256,6 +256,17 @@ fn test_recovery_through_a_node_that_is_cut_off_from_its_replacement_is_refused(
     }
 }
 
+/// Node 0 has the disk, the command and the messages of a cluster that node 3 has never joined.
+#[test]
+#[should_panic(expected = "stated limit 604")]
+fn test_recovery_is_refused_although_the_operator_omits_a_replacement_that_is_cut_off() {
+    let (mut cluster, _, node_ids) = lose_peers_of_replacement();
+    cluster.blocked_links.extend([(0, 3), (3, 0)]);
+    cluster.start_node(0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    assert!(cluster.execute_admin_request(0, build_recovery_request(true, &[0])).is_err(), "stated limit 604");
+}
+
 /// Node 3 is drained in the map of node 0, and takes the replicas of that node while it is down.
 #[test]
 fn test_recovery_of_the_controller_waits_for_a_silent_node_that_had_no_replica_in_the_map() {

@@ -258,6 +258,20 @@ fn test_block_level_copy_without_access_to_the_destination_leaves_the_backup_int
     run_test(async |check| check.check_blocked_copy(check.host.directory_id.get()).await);
 }
 
+/// The copy has the disks, the key, the addresses and the machines of its original, so it starts like a rebooted cluster.
+#[test]
+#[should_panic(expected = "stated limit 66")]
+fn test_exact_copy_does_not_continue_the_backup() {
+    run_test(async |check| {
+        check.put_item(1).await?;
+        check.wait_until_archived().await?;
+        check.restart_cluster(|| ()).await;
+        check.put_item(2).await?;
+        ensure!(check.wait_until_archived().await?.is_unconfirmed, "stated limit 66");
+        Ok(())
+    });
+}
+
 #[test]
 fn test_rolling_replacement_of_disks_starts_no_new_history_and_hides_no_copy() {
     for is_copied in [false, true] {
