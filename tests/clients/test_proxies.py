@@ -100,6 +100,16 @@ def test_signed_requests_avoid_a_stopped_node(program, tls_cluster, table, tmp_p
 
 
 @pytest.mark.parametrize("program", FILE_NAMES)
+def test_proxy_selects_http_1_although_its_client_prefers_http_2(program, tls_cluster, tmp_path):
+    context = ssl.create_default_context(cafile=tls_cluster.directory / "cluster.ca.pem")
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    with start_proxy(program, tls_cluster, tmp_path, list_addresses(tls_cluster)) as client:
+        port = int(client.meta.endpoint_url.rpartition(":")[2])
+        with context.wrap_socket(socket.create_connection(("127.0.0.1", port)), server_hostname="127.0.0.1") as stream:
+            assert stream.selected_alpn_protocol() == "http/1.1"
+
+
+@pytest.mark.parametrize("program", FILE_NAMES)
 def test_sent_request_is_not_resent_and_restarted_nodes_are_used(program, tls_cluster, tmp_path):
     bodies = []
     crash_count = 6
