@@ -37,7 +37,7 @@ pub use check::{CheckedPage, DifferenceKind, IndexCheck};
 pub use client::fetch_watermarks;
 pub use host::{FeedClient, FeedConfig, FeedHost};
 pub use reads::{IndexAddress, fetch_highest_version};
-pub use shard_reader::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart};
+pub use shard_reader::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StartTime};
 pub use stream_table::StreamError;
 pub use table_owners::{confirm_table_feeds, fetch_map_version};
 

@@ -16,7 +16,7 @@ use futures_util::stream::{self, StreamExt};
 use std::{cell::Cell, sync::Arc, time::Duration};
 
 /// A record is kept for this fraction of the retention period longer, because a monotonic clock can run fast.
-const CLOCK_MARGIN_DIVISOR: u32 = 100;
+pub(crate) const CLOCK_MARGIN_DIVISOR: u32 = 100;
 /// The pause between two passes of trimming is this fraction of the retention period, within bounds.
 const PASS_INTERVAL_DIVISOR: u32 = 60;
 const MAX_PASS_INTERVAL: Duration = Duration::from_secs(60);

@@ -5,6 +5,7 @@
 //! page means that nothing is new under recent watermarks.
 
 use crate::archive::objects::{decode_block, get_decompressed_bytes};
+use crate::retention::CLOCK_MARGIN_DIVISOR;
 use crate::stream_table::{StreamError, StreamResult, StreamTable, decode_records};
 use crate::{FeedClient, IndexAddress, fetch_watermarks};
 use bytes::Bytes;
@@ -21,6 +22,11 @@ use std::{ops::Range, time::Duration};
 const MIN_ARCHIVE_PAGE_BYTES: usize = 16 << 10;
 /// Limits the sequential requests of a page.
 const MAX_PAGE_BLOCK_COUNT: usize = 16;
+/// The records of the first and of the largest page that [`ShardReader::skip_earlier_records`] reads.
+const SKIPPED_PAGE_RECORD_COUNTS: (usize, usize) = (16, 1_000);
+const MAX_SKIPPED_PAGE_COUNT: usize = 128;
+/// Covers the differences between the wall clocks of a leader and of a reader.
+const START_AGE_MARGIN: Duration = Duration::from_secs(60);
 
 /// Where a reader of a shard is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,8 +48,25 @@ pub enum ShardStart {
     Latest,
     /// After this position.
     After(StreamPosition),
-    /// At the first record with at least this Unix time in milliseconds. It fails if such a record can have been deleted.
-    Time(u64),
+    /// At the first record with at least this time. It fails if such a record can have been deleted.
+    Time(StartTime),
+}
+
+/// The wall time at which a reader starts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StartTime {
+    /// The Unix time in milliseconds.
+    pub unix_ms: u64,
+    /// How long ago that was, by the later of two machines' clocks. Sequences can be ahead of wall times by any amount.
+    pub age: Option<Duration>,
+}
+
+impl StartTime {
+    /// Returns a sequence below those of all records from this time on, since none is below its wall time.
+    fn compute_previous_sequence(self) -> Timestamp {
+        let nanoseconds = u64::try_from(Duration::from_millis(self.unix_ms).as_nanos()).unwrap_or(u64::MAX);
+        Timestamp(nanoseconds.saturating_sub(1))
+    }
 }
 
 /// Consecutive records of a shard.
@@ -253,6 +276,68 @@ impl<C: FeedClient> ShardReader<'_, C> {
         Ok(positions.rfind(|&position| position <= through).unwrap_or(block.after))
     }
 
+    /// Returns a sequence up to which no record is from `time` or later.
+    async fn find_sequence_before(&self, time: StartTime) -> StreamResult<Timestamp> {
+        let sequence = time.compute_previous_sequence();
+        let Some(age) = time.age else { return Ok(sequence) };
+        let sample = self.get_table().find_sample_before(age + age / CLOCK_MARGIN_DIVISOR + START_AGE_MARGIN).await?;
+        if sample.delivered <= sequence {
+            return Ok(sequence);
+        }
+        // A record of that time among the older ones shows that the age is wrong.
+        let [after, through] = [sequence, sample.delivered].map(StreamPosition::from_sequence_end);
+        let after = after.max(self.get_table().read_header(self.shard_index).await?).min(through);
+        let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, after, through);
+        match self.get_table().find_entry(range, Direction::Backward).await? {
+            Some(StreamEntry::Record(record)) if record.origin.unix_ms >= time.unix_ms => Ok(sequence),
+            _ => Ok(sample.delivered),
+        }
+    }
+
+    /// Fails if the parent of this generation, which has expired, can have had a record from `time` on. Its records reach
+    /// up to the barrier, which follows the start of the resharding.
+    pub async fn check_parent_records(&self, time: StartTime) -> StreamResult<()> {
+        let start = self.feed.start.sequence.ok_or(StreamError::Unavailable)?;
+        let is_later = time.compute_previous_sequence() >= start || self.find_sequence_before(time).await? >= start;
+        if is_later { Ok(()) } else { Err(StreamError::Trimmed) }
+    }
+
+    /// Succeeds once every group has passed `end`. Until then, one whose clock is behind can give a new write a record
+    /// below it.
+    async fn wait_for_end(&self, end: Timestamp) -> StreamResult<()> {
+        if self.get_table().find_latest_sample().await?.delivered >= end
+            || fetch_watermarks(self.client, self.feed).await?.delivered >= end
+        {
+            return Ok(());
+        }
+        let address = IndexAddress { feed_id: self.feed.id, root_group_id: self.feed.source_group_id };
+        match address.wait_for_delivery(self.client, Timestamp(end.0.saturating_sub(1))).await {
+            Ok(watermarks) if watermarks.delivered >= end => Ok(()),
+            Ok(_) | Err(GroupError::Expired | GroupError::DiskFull) => Err(StreamError::Stalled),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Moves `cursor` past the records before its `min_unix_ms`, which would give empty pages. After an error or
+    /// [`MAX_SKIPPED_PAGE_COUNT`] pages, it leaves the rest to [`Self::read_page`].
+    pub async fn skip_earlier_records(&self, mut cursor: ShardCursor, source: &impl PageSource) -> ShardCursor {
+        let Ok(watermarks) = fetch_watermarks(self.client, self.feed).await else { return cursor };
+        let (mut max_count, largest_count) = SKIPPED_PAGE_RECORD_COUNTS;
+        for _ in 0..MAX_SKIPPED_PAGE_COUNT {
+            let Ok((records, reached)) = self.scan_records(cursor.position, watermarks, max_count, source).await else {
+                break;
+            };
+            let skipped_count = records.iter().take_while(|record| record.origin.unix_ms < cursor.min_unix_ms).count();
+            let Some(last_skipped) = records[..skipped_count].last() else { break };
+            cursor.position = last_skipped.origin.get_position();
+            if skipped_count < records.len() || reached.is_some() {
+                break;
+            }
+            max_count = (4 * max_count).min(largest_count);
+        }
+        cursor
+    }
+
     /// Returns the cursor for the first page.
     pub async fn open_cursor(&self, start: ShardStart) -> StreamResult<ShardCursor> {
         let start_position =
@@ -260,17 +345,18 @@ impl<C: FeedClient> ShardReader<'_, C> {
         let mut min_unix_ms = 0;
         let position = match (start, self.feed.get_end_sequence()) {
             (ShardStart::After(position), _) => self.find_block(position).await.map(|_| position)?,
-            (ShardStart::Latest, Some(end)) => StreamPosition::from_sequence_end(end),
+            (ShardStart::Latest, Some(end)) => {
+                self.wait_for_end(end).await.map(|()| StreamPosition::from_sequence_end(end))?
+            }
             (ShardStart::Latest, None) => {
                 let address = IndexAddress { feed_id: self.feed.id, root_group_id: self.feed.source_group_id };
                 StreamPosition::from_sequence_end(address.wait_for_writes(self.client).await?.delivered)
             }
             (ShardStart::Oldest, _) => StreamPosition::from_sequence_end(self.get_table().read_horizon().await?),
-            (ShardStart::Time(unix_ms), _) => {
-                min_unix_ms = unix_ms;
-                // The sequence of a record is never below its wall time.
-                let time = u64::try_from(Duration::from_millis(unix_ms).as_nanos()).unwrap_or(u64::MAX);
-                let position = StreamPosition::from_sequence_end(Timestamp(time.saturating_sub(1))).max(start_position);
+            (ShardStart::Time(time), _) => {
+                min_unix_ms = time.unix_ms;
+                let position = StreamPosition::from_sequence_end(self.find_sequence_before(time).await?);
+                let position = position.max(start_position);
                 self.find_block(position).await.map(|_| position)?
             }
         };

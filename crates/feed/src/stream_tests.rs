@@ -55,6 +55,10 @@ fn build_position(sequence: u64) -> StreamPosition {
     StreamPosition::new(Timestamp(sequence), GroupId(1))
 }
 
+fn build_start(unix_ms: u64, age_seconds: Option<u64>) -> ShardStart {
+    ShardStart::Time(StartTime { unix_ms, age: age_seconds.map(Duration::from_secs) })
+}
+
 fn build_watermarks(delivered: u64, is_recent: bool) -> Watermarks {
     Watermarks { delivered: Timestamp(delivered), resolved: Timestamp(delivered), visible: Timestamp(is_recent.into()) }
 }
@@ -91,9 +95,13 @@ impl TestCluster {
 
     /// Stores a record, and publishes its sequence.
     fn add_record(&self, sequence: u64) {
+        self.add_record_at(sequence, Duration::from_nanos(sequence).as_millis() as u64);
+    }
+
+    /// Like [`Self::add_record`], with the wall time `unix_ms`.
+    fn add_record_at(&self, sequence: u64, unix_ms: u64) {
         self.watermarks.set(build_watermarks(sequence, true));
         let (sequence, timestamp) = (Timestamp(sequence), Timestamp(sequence));
-        let unix_ms = Duration::from_nanos(sequence.0).as_millis() as u64;
         let origin =
             ChangeOrigin { group_id: GroupId(1), sequence, timestamp, attempt: None, unix_ms, is_expiry: false };
         let keys = StreamEntry::Horizon(sequence).to_value().to_item();
@@ -441,23 +449,83 @@ fn test_consumer_that_resumes_at_a_time_fails_after_a_rollback() {
     assert_eq!(cluster.read_first_page(ShardStart::Oldest), Ok(vec![1_000_000, 2_000_000]));
     cluster.items.replace(snapshot);
     cluster.add_record(4_000_000);
-    assert_ne!(cluster.read_first_page(ShardStart::Time(3)), Ok(vec![4_000_000]), "stated limit 620");
+    assert_ne!(cluster.read_first_page(build_start(3, None)), Ok(vec![4_000_000]), "stated limit 620");
 }
 
 #[test]
 fn test_start_time_fails_only_if_a_later_record_was_deleted() {
     let cluster = TestCluster::new(10);
     cluster.add_record(5_000_000);
-    assert_eq!(cluster.read_first_page(ShardStart::Time(0)), Ok(vec![5_000_000]));
+    assert_eq!(cluster.read_first_page(build_start(0, None)), Ok(vec![5_000_000]));
     cluster.watermarks.set(build_watermarks(8_000_000, true));
     cluster.sample_for(20);
     cluster.add_record(9_000_000);
     cluster.trim_records();
     let expected = [Err(StreamError::Trimmed), Ok(vec![9_000_000]), Ok(vec![9_000_000])];
     assert_eq!(
-        [ShardStart::Time(5), ShardStart::Time(6), ShardStart::Oldest].map(|start| cluster.read_first_page(start)),
+        [build_start(5, None), build_start(6, None), ShardStart::Oldest].map(|start| cluster.read_first_page(start)),
         expected
     );
+}
+
+#[test]
+fn test_start_time_fails_up_to_the_barrier_of_an_expired_parent() {
+    let cluster = TestCluster::new(3_600);
+    cluster.change_feed(|feed| feed.start.sequence = Some(Timestamp(5_000_000)));
+    let check_time = |unix_ms| {
+        cluster.call_reader(async |reader| reader.check_parent_records(StartTime { unix_ms, age: None }).await)
+    };
+    assert_eq!([5, 6].map(check_time), [Err(StreamError::Trimmed), Ok(())]);
+}
+
+/// A day in nanoseconds.
+const SEQUENCE_LEAD: u64 = 86_400_000_000_000;
+
+#[test]
+fn test_start_time_within_the_retention_period_succeeds_although_sequences_are_a_day_ahead() {
+    let cluster = TestCluster::new(300);
+    cluster.add_record_at(SEQUENCE_LEAD, 0);
+    cluster.sample_for(400);
+    cluster.add_record_at(SEQUENCE_LEAD + 1, 400_000);
+    cluster.sample_for(100);
+    cluster.trim_records();
+    assert_eq!(cluster.read_first_page(build_start(350_000, Some(150))), Ok(vec![SEQUENCE_LEAD + 1]));
+    assert_eq!(cluster.read_first_page(build_start(0, Some(500))), Err(StreamError::Trimmed));
+}
+
+#[test]
+fn test_wrong_age_of_a_start_time_skips_no_record() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(5_000_000);
+    cluster.sample_for(400);
+    assert_eq!(cluster.read_first_page(build_start(5, Some(0))), Ok(vec![5_000_000]));
+}
+
+#[test]
+fn test_first_page_from_a_time_is_not_empty_although_sequences_are_ahead() {
+    let cluster = TestCluster::new(3_600);
+    (1..=3_000).for_each(|unix_ms| cluster.add_record_at(SEQUENCE_LEAD + unix_ms, unix_ms));
+    for unix_ms in [1, 17, 2_999] {
+        let page = cluster.call_reader(async |reader| {
+            let cursor = reader.open_cursor(build_start(unix_ms, None)).await?;
+            reader.read_page(reader.skip_earlier_records(cursor, &cluster).await, 2, &cluster).await
+        });
+        assert_eq!(
+            Vec::from_iter(page.unwrap().records.iter().map(|record| record.origin.unix_ms)),
+            [unix_ms, unix_ms + 1]
+        );
+    }
+}
+
+#[test]
+fn test_latest_position_of_an_ended_shard_waits_until_no_write_can_precede_its_end() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(10);
+    cluster.change_feed(|feed| feed.end = Some(FeedBarrier { feed_version: 1, sequence: Some(Timestamp(20)) }));
+    let open_latest = || cluster.call_reader(async |reader| Ok(reader.open_cursor(ShardStart::Latest).await?.position));
+    assert_eq!(open_latest(), Err(StreamError::Stalled));
+    cluster.awaited_watermarks.set(build_watermarks(20, true));
+    assert_eq!(open_latest(), Ok(StreamPosition::from_sequence_end(Timestamp(20))));
 }
 
 /// Returns the first page of a child with a retention of 100 s and one record, `pause_seconds` after its start.

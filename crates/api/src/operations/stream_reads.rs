@@ -13,7 +13,7 @@ use crate::Backend;
 use crate::connection::{Reservation, UNCOUNTED_BUFFER_BYTES};
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use bytes::Bytes;
-use coppicedb_feed::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StreamError};
+use coppicedb_feed::{PageSource, ShardCursor, ShardPage, ShardReader, ShardStart, StartTime, StreamError};
 use coppicedb_model::{Direction, Item, KeyRange, TableId};
 use coppicedb_protocol::{
     ChangeOrigin, FeedRecord, Page, REQUEST_TIMEOUT, StreamPosition, StreamRecord, StreamViewType,
@@ -290,6 +290,13 @@ impl<B: Backend> Call<'_, B> {
         )))
     }
 
+    /// Returns the time since `unix_ms` by the later of the node's and the client's clock, if the request has a date.
+    fn measure_age(&self, unix_ms: u64) -> Option<Duration> {
+        let client_time = Duration::from_secs(self.request.unix_seconds?.try_into().ok()?);
+        let time = SystemTime::UNIX_EPOCH.elapsed().ok()?.max(client_time);
+        Some(time.saturating_sub(Duration::from_millis(unix_ms)))
+    }
+
     /// Returns the record of `feed_id` once this node's map has its end sequence.
     async fn wait_for_end(&self, feed_id: TableId) -> FeedRecord {
         loop {
@@ -307,9 +314,7 @@ impl<B: Backend> Call<'_, B> {
         let shard_id = ShardId::parse_id("ShardId", &input.shard_id)?;
         input.check_parameters()?;
         let generations = self.fetch_stream(&stream).await?;
-        let oldest = generations[0].get_schema();
-        // The generations before the oldest one have expired, with their records up to this time.
-        let expired_unix_ms = oldest.parent_unix_ms.map(|_| oldest.generation_unix_ms);
+        let oldest = Generation(generations[0].0.clone());
         let generation = select_generation(generations, shard_id, input.sequence_number.is_some())?;
         let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
         let mut history =
@@ -326,10 +331,15 @@ impl<B: Backend> Call<'_, B> {
                 history.last_record = is_record.then_some(position);
                 ShardStart::After(position)
             }
-            IteratorType::AtTimestamp => match input.parse_unix_ms()? {
-                unix_ms if Some(unix_ms) < expired_unix_ms => return Err(StreamError::Trimmed.into()),
-                unix_ms => ShardStart::Time(unix_ms),
-            },
+            IteratorType::AtTimestamp => {
+                let unix_ms = input.parse_unix_ms()?;
+                let time = StartTime { unix_ms, age: self.measure_age(unix_ms) };
+                if oldest.get_schema().parent_unix_ms.is_some() {
+                    let oldest_reader = ShardReader { client: self, feed: &oldest.0, shard_index: 0 };
+                    oldest_reader.check_parent_records(time).await?;
+                }
+                ShardStart::Time(time)
+            }
         };
         let cursor = match start {
             ShardStart::Latest if generation.0.get_end_sequence().is_none() => {
@@ -343,6 +353,7 @@ impl<B: Backend> Call<'_, B> {
                     Either::Right((feed, _)) => ShardReader { feed: &feed, ..reader }.open_cursor(start).await?,
                 }
             }
+            ShardStart::Time(_) => reader.skip_earlier_records(reader.open_cursor(start).await?, self).await,
             _ => reader.open_cursor(start).await?,
         };
         Ok(json!({ "ShardIterator": self.format_iterator(ShardIterator { stream, shard_id, cursor, history }) }))
