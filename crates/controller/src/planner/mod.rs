@@ -3,6 +3,7 @@
 //! Invariant: every optional move lowers a cost that no other move raises, so nothing moves back and forth.
 
 mod absences;
+mod blocked_copies;
 mod byte_shares;
 mod capacity;
 mod layout;

@@ -157,10 +157,9 @@ fn list_unrepaired_groups(capacity_bytes: u64) -> Vec<GroupId> {
 }
 
 #[test]
-#[should_panic(expected = "known issue 792")]
 fn test_group_that_fits_on_no_volume_is_repaired_if_its_zone_has_space() {
     let group_ids = list_unrepaired_groups(30 << 30);
-    assert!(group_ids.is_empty(), "known issue 792: group_ids={group_ids:?}");
+    assert!(group_ids.is_empty(), "group_ids={group_ids:?}");
 }
 
 #[test]

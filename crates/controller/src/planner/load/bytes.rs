@@ -1,10 +1,12 @@
 //! Moves cold leaves off nearly full disks, off volumes that exceed their shares, and out of large groups.
 //!
-//! Invariant: unless a disk is nearly full, a move makes no node hot, and lowers one cost. That is the sum of each
-//! volume's squared bytes over its share, plus a smaller multiple of the sum of the squared group sizes over their mean.
+//! Invariant: unless a disk is nearly full or a group is too large to be repaired, a move makes no node hot, and lowers one
+//! cost. That is the sum of each volume's squared bytes over its share, plus a smaller multiple of the sum of the squared
+//! group sizes over their mean.
 
 use super::round::Round;
 use super::{CANDIDATE_COUNT, MAX_SETTLING_TIME};
+use crate::planner::blocked_copies::list_oversized_groups;
 use crate::planner::byte_shares::compute_byte_shares;
 use crate::planner::{Observations, Volumes};
 use crate::topology::has_same_nodes;
@@ -42,9 +44,8 @@ struct ByteLayout {
 }
 
 impl ByteLayout {
-    fn new(round: &Round<'_>, map: &ClusterMap, observations: &Observations) -> Self {
-        let usages = Volumes::from_observations(map, observations);
-        let shares = compute_byte_shares(map, &usages);
+    fn new(round: &Round<'_>, map: &ClusterMap, usages: &Volumes) -> Self {
+        let shares = compute_byte_shares(map, usages);
         let mut volumes = Vec::new();
         let mut indexes = FxHashMap::<NodeId, usize>::default();
         for (&process_id, share) in &shares {
@@ -134,7 +135,9 @@ impl Round<'_> {
     }
 
     pub fn balance_bytes(&mut self, map: &ClusterMap, observations: &Observations) {
-        let mut layout = ByteLayout::new(self, map, observations);
+        let usages = Volumes::from_observations(map, observations);
+        let mut layout = ByteLayout::new(self, map, &usages);
+        let oversized_ids = list_oversized_groups(map, observations, &usages);
         let list_disks = |round: &Self, group: usize| -> Vec<_> {
             round.groups[group].members.iter().map(|&node| observations.get_disk(round.nodes[node].id)).collect()
         };
@@ -147,11 +150,24 @@ impl Round<'_> {
         let move_bytes = LEAVES_PER_MOVE * layout.leaf_bytes;
         let has_space = |group| list_disks(self, group).iter().all(|disk| disk.has_space_for(move_bytes as u64));
         let mut destinations = order.clone();
-        destinations.retain(|&group| self.groups[group].can_receive && has_space(group));
+        destinations.retain(|&group| {
+            self.groups[group].can_receive && has_space(group) && !oversized_ids.contains(&self.groups[group].id)
+        });
+        // The leaves of an oversized group leave the same headroom as its copy would.
+        let keeps_headroom = |round: &Self, source: usize, destination: usize, size_bytes: f64| {
+            let [source_members, members] = [source, destination].map(|group| &round.groups[group].members);
+            members.iter().filter(|node| !source_members.contains(node)).all(|&node| {
+                let node = &map.nodes[&round.nodes[node].id];
+                usages.can_admit_copy(node.process_id, observations.get_disk(node.id), size_bytes as u64)
+            })
+        };
+        order.sort_by_key(|&group| !oversized_ids.contains(&self.groups[group].id));
 
         for source in order {
             let source_bytes = layout.group_bytes[source];
-            let must_shed = source_bytes > 0.0 && list_disks(self, source).iter().any(|disk| disk.is_nearly_full());
+            let is_on_full_disk = list_disks(self, source).iter().any(|disk| disk.is_nearly_full());
+            let is_oversized = !is_on_full_disk && oversized_ids.contains(&self.groups[source].id);
+            let must_shed = source_bytes > 0.0 && (is_on_full_disk || is_oversized);
             let is_divisible = source_bytes > 0.0 && self.groups[source].summary.leaf_count > 1;
             let is_large = source_bytes > LARGE_GROUP_FACTOR * layout.mean_group_bytes + move_bytes;
             let is_on_overfilled_volume =
@@ -162,7 +178,10 @@ impl Round<'_> {
             while destinations.last().is_some_and(|&group| !self.is_idle(group)) {
                 destinations.pop();
             }
-            let choice = destinations.iter().rev().take(CANDIDATE_COUNT).find_map(|&destination| {
+            let candidates = destinations.iter().rev().filter(|&&destination| {
+                !is_oversized || keeps_headroom(self, source, destination, move_bytes.min(source_bytes))
+            });
+            let choice = candidates.take(CANDIDATE_COUNT).find_map(|&destination| {
                 let best_bytes = if must_shed { source_bytes } else { layout.compute_best_bytes(source, destination) };
                 let size_bytes = best_bytes.min(move_bytes).min(source_bytes);
                 let load = self.groups[source].load * size_bytes / source_bytes;
