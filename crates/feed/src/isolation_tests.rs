@@ -28,6 +28,9 @@ struct TestNode {
     latencies: RefCell<BTreeMap<GroupId, Duration>>,
     /// A delivery that has one of these keys fails after that key's duration.
     refused_keys: RefCell<BTreeMap<Key, Duration>>,
+    /// While it is present, every owner has a full disk, and takes only a delivery that starts at most this many sequences
+    /// above the head of all queues.
+    full_disk_window: Cell<Option<u64>>,
     /// The seed of failures that hit a quarter of all requests.
     failure_rng: RefCell<Option<fastrand::Rng>>,
     applied_keys: RefCell<BTreeSet<Key>>,
@@ -111,6 +114,11 @@ impl TestNode {
         self.in_flight_bytes.update(|bytes| bytes - size_bytes);
         if refusal_delay.is_some() || latency >= REQUEST_TIMEOUT {
             return Err(GroupError::Unknown);
+        }
+        let head = self.queues.borrow().values().filter_map(|records| Some(records.keys().next()?.0)).min();
+        let oldest = values.iter().map(|(_, value)| value.version.0).min();
+        if self.full_disk_window.get().is_some_and(|window| oldest > head.map(|head| head + window)) {
+            return Err(GroupError::DiskFull);
         }
         self.applied_count.update(|count| count + values.len());
         self.applied_keys.borrow_mut().extend(values.into_iter().map(|(key, _)| key));
@@ -262,6 +270,19 @@ fn test_key_that_its_owner_always_refuses_delays_only_its_own_delivery() {
         // One further record shares the delivery of that key.
         assert_eq!(node.count_records(), 2, "refusal_delay={refusal_delay:?}");
     }
+}
+
+#[test]
+fn test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing() {
+    let node = TestNode::new();
+    let mut dispatcher = pin!(dispatch_queues(&node, FeedConfig::default()));
+    node.full_disk_window.set(Some(100));
+    let keys = Vec::from_iter((0..2_000).flat_map(|index| node.append_record(index % 4, &[FAULTY], 20_000)));
+    for index in 0..3_000 {
+        node.append_record(index % 4, &[FAULTY], 20_000);
+        node.run_for(&mut dispatcher, 2 * TICK);
+    }
+    assert_eq!(keys.iter().filter(|key| !node.is_applied(key)).count(), 0);
 }
 
 #[test]

@@ -80,6 +80,8 @@ struct OwnerProgress {
     delivery_count: usize,
     delivery_bytes: usize,
     failure_count: u32,
+    /// The latest delivery has failed for a full disk, which takes only the oldest records.
+    is_disk_full: bool,
     /// `deferred_range` is not read before this time.
     retry_at: Duration,
 }
@@ -89,7 +91,15 @@ impl OwnerProgress {
         self.deferred_range.get_or_insert(range).extend_range(range);
     }
 
+    fn has_deferred_records_before(&self, sequence: Timestamp) -> bool {
+        self.deferred_range.is_some_and(|range| range.after < sequence)
+    }
+
     fn record_failed_records(&mut self, range: SequenceRange) {
+        if self.is_disk_full {
+            let earlier_range = self.failed_range.take().map(|(range, _)| range);
+            return earlier_range.into_iter().chain([range]).for_each(|range| self.defer_records(range));
+        }
         let pass_end = self.deferred_range.map_or(Timestamp::default(), |deferred| deferred.through);
         self.failed_range.get_or_insert((range, pass_end)).0.extend_range(range);
     }
@@ -310,6 +320,7 @@ impl QueueProgress {
             Some(progress) if !read.is_new && now < progress.retry_at => 0,
             // A slow owner gets its oldest records first, because those hold back the watermarks.
             Some(progress) if read.is_new && progress.failure_count == 0 && progress.deferred_range.is_some() => 0,
+            Some(progress) if progress.is_disk_full && progress.has_deferred_records_before(read.range.after) => 0,
             Some(progress) => progress.compute_allowance(windows, owner),
         };
         if read.owner == Some(owner) { allowance.max(PROBE_BYTES) } else { allowance }
@@ -393,6 +404,7 @@ impl QueueProgress {
         let progress = self.owners.entry(Some(owner)).or_default();
         progress.delivery_count -= 1;
         progress.delivery_bytes -= size_bytes;
+        progress.is_disk_full = result == Err(GroupError::DiskFull);
         if result.is_ok() {
             (progress.failure_count, progress.retry_at) = (0, now);
         } else {

@@ -17,6 +17,8 @@ pub struct MemoryGroupStore {
     pub is_disk_full: bool,
     /// While it is set, every long scan that is not urgent has to yield.
     pub is_disk_busy: bool,
+    /// The result of [`GroupStore::is_disk_exhausted`].
+    pub is_disk_exhausted: bool,
     /// The calls of [`GroupStore::scan`] so far. Each is a seek in a real store.
     pub scan_count: usize,
     /// The request of each [`GroupStore::prefetch_range`] so far. None has to wait.
@@ -120,6 +122,10 @@ impl GroupStore for MemoryGroupStore {
 
     fn is_batch_full(&self) -> bool {
         self.batch_bytes >= MAX_BATCH_BYTES
+    }
+
+    fn is_disk_exhausted(&self) -> bool {
+        self.is_disk_exhausted
     }
 
     fn is_disk_full(&self) -> bool {

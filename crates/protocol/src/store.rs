@@ -98,6 +98,11 @@ pub trait GroupStore {
         self.is_disk_full()
     }
 
+    /// Returns whether a commit would need a disk that has only the space for deletions left.
+    fn is_disk_exhausted(&self) -> bool {
+        false
+    }
+
     /// Starts to fetch those of `keys` whose read would wait for the disk. Returns whether
     /// [`crate::GroupLeader::handle_prefetch`] will receive `request_id`. A prefetch changes only how long a read
     /// takes.

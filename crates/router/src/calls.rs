@@ -663,6 +663,11 @@ impl Calls {
             GroupError::Overloaded(_) if is_item_queue_full(&error) && matches!(request, GroupRequest::Prepare(_)) => {
                 self.complete_call(index, Err(error));
             }
+            // The delivery would keep its part of the owner's window from older records, which a full disk can take.
+            GroupError::DiskFull if matches!(request, GroupRequest::Feed(request) if matches!(**request, FeedRequest::Apply(_))) =>
+            {
+                self.complete_call(index, Err(error));
+            }
             GroupError::Overloaded(_) | GroupError::NotReady | GroupError::DiskFull | GroupError::ItemLost => {
                 if failed_try.delivery_try.is_some() {
                     self.delivery_allowances.observe_refusal(node_id, context.now);

@@ -158,8 +158,7 @@ pub fn format_resource_warnings(status: &ClusterStatus) -> String {
         text += "WARNING: a group refuses writes while its majority needs a full disk. Enlarge the volumes, add nodes or delete tables.\n";
         if !status.streams.is_empty() {
             text += "A stream outlives its table. To free its space, shorten its retention with `coppice admin set-stream`, or \
-                     disable it and run `coppice admin delete-streams`. A shorter retention frees only the records that are older \
-                     than the stream's LAG.\n";
+                     disable it and run `coppice admin delete-streams`.\n";
         }
     }
     text

@@ -65,9 +65,11 @@ impl WriteAdmission<'_> {
     }
 
     fn admit_delivery(&mut self, (feed_id, group_id): Destination, size_bytes: u64) -> bool {
-        let is_saturated = self.host.lacks_space(group_id)
-            || self.host.is_backlogged(group_id)
-            || self.host.get_storage().get_health().is_backlogged;
+        // The group's leader decides which records of a stream a full disk takes.
+        if self.host.lacks_space(group_id) {
+            return self.map.feeds.get_feed(feed_id).is_some_and(|feed| feed.get_stream().is_some());
+        }
+        let is_saturated = self.host.is_backlogged(group_id) || self.host.get_storage().get_health().is_backlogged;
         !is_saturated
             && (!self.map.is_feed_loading(feed_id) || self.admit_fill_step(FillStep::Delivery, group_id, size_bytes))
     }

@@ -16,8 +16,28 @@ const MAX_SCAN_BYTES: usize = 256 << 10;
 const MIN_SCAN_BYTES: usize = 8 << 10;
 /// The longest pause of those scans for the budget.
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(1);
+/// A full disk takes the records of a stream that are at most this far above `delivered`.
+const RESERVE_DELIVERY_WINDOW: Duration = Duration::from_secs(1);
 
 impl Group {
+    /// Returns whether `values` may take the reserve of a full disk. No record above `delivered` expires, so the records that
+    /// hold that watermark back can keep every disk full. Only those are accepted, and only once they are due to leave the
+    /// disks. See `journal/bugs/7631-full-disk-stops-stream-expiry.md`.
+    pub(crate) fn can_deliver_into_reserve(&self, context: &LeaderContext<'_>, values: &[(Key, FeedValue)]) -> bool {
+        let feeds = &context.map.feeds;
+        let Some((key, oldest)) = values.iter().min_by_key(|(_, value)| value.version) else { return true };
+        let feed = feeds.get_feed(TableId::from_key(key)).filter(|feed| feed.get_stream().is_some());
+        let Some(feed) = feed.filter(|_| !context.store.is_disk_exhausted()) else { return false };
+        let get_delivered = |feed_id| self.feeds.get_watermarks(feed_id).delivered;
+        let measure_interval = |from: Timestamp, to: Timestamp| Duration::from_nanos(to.0.saturating_sub(from.0));
+        // A generation expires only after its parent, which therefore gets the reserve first.
+        let parent = feed.definition.parent_id.and_then(|parent_id| feeds.get_feed(parent_id));
+        parent.is_none_or(|parent| parent.get_end_sequence().is_some_and(|end| get_delivered(parent.id) >= end))
+            && measure_interval(get_delivered(feed.id), oldest.version) <= RESERVE_DELIVERY_WINDOW
+            && measure_interval(oldest.version, context.clock.get_latest()).as_secs()
+                >= feeds.get_disk_retention_seconds(feed)
+    }
+
     /// Stores `value` at the owned `key`, unless that key has had the same or a higher version.
     pub(crate) fn apply_feed_value(&mut self, context: &mut LeaderContext<'_>, key: &Key, value: &FeedValue) {
         let is_above_floor = value.version > self.feeds.open_tombstones(TableId::from_key(key)).get_floor();

@@ -181,7 +181,13 @@ impl<'a> FeedExecutor<'a> {
             let table = feed.and_then(|feed| context.map.tables.get(&feed.definition.table_id));
             table.is_some_and(|table| table.get_state() == TableState::Loading)
         };
-        if context.is_storage_saturated || (context.store.has_full_voter() && values.iter().any(is_loading)) {
+        let is_disk_full = context.store.is_disk_full();
+        if is_disk_full && !self.group.can_deliver_into_reserve(context, values) {
+            return Err(BlockReason::Refusal(GroupError::DiskFull));
+        }
+        if (context.is_storage_saturated && !is_disk_full)
+            || (context.store.has_full_voter() && values.iter().any(is_loading))
+        {
             let overload = Overload::from_backlog(Limit::StorageBacklog, self.group.id);
             return Err(BlockReason::Refusal(GroupError::Overloaded(overload)));
         }

@@ -184,16 +184,48 @@ fn test_stream_is_trimmed_on_a_full_disk() {
 
 /// No later record can expire before this one is delivered.
 #[test]
-#[should_panic(expected = "known issue 631")]
 fn test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk() {
     let cluster = &mut add_stream(None);
+    cluster.run_for(Duration::from_secs(2));
     let key = StreamSeries::Shard(0).build_key(FEED, StreamPosition::new(Timestamp(10), ROOT));
     mark_group(cluster, ROOT, Timestamp(0), Timestamp(9));
     cluster.fill_disk(ROOT);
     let value = FeedValue { version: Timestamp(10), payload: Some(b"record"[..].into()) };
     submit_feed_request(cluster, ROOT, FeedRequest::Apply(vec![(key.clone(), value)]));
     cluster.run_for(Duration::from_secs(1));
-    assert!(cluster.read_item(&key).is_some(), "known issue 631");
+    assert!(cluster.read_item(&key).is_some());
+}
+
+/// Delivers one record to `ROOT`, and returns whether its full disk has taken it.
+fn try_full_disk_delivery(cluster: &mut Cluster, version: Timestamp) -> bool {
+    let key = StreamSeries::Shard(0).build_key(FEED, StreamPosition::new(version, ROOT));
+    let value = FeedValue { version, payload: Some(b"record"[..].into()) };
+    let request_id = submit_feed_request(cluster, ROOT, FeedRequest::Apply(vec![(key.clone(), value)]));
+    let result = cluster.take_reply(request_id).expect("the request waits");
+    assert!(matches!(result, Ok(_) | Err(GroupError::DiskFull)), "result={result:?}");
+    assert_eq!(cluster.read_item(&key).is_some(), result.is_ok());
+    result.is_ok()
+}
+
+#[test]
+fn test_full_disk_takes_only_the_overdue_records_that_hold_back_the_watermark() {
+    let from_ms = |time_ms: u64| Timestamp(time_ms * 1_000_000);
+    let cluster = &mut add_stream(None);
+    cluster.run_for(Duration::from_secs(60));
+    cluster.fill_disk(ROOT);
+    mark_group(cluster, ROOT, Timestamp(0), from_ms(10_000));
+    assert!(!try_full_disk_delivery(cluster, from_ms(12_000)), "an earlier record is still queued");
+    mark_group(cluster, ROOT, Timestamp(0), from_ms(11_900));
+    cluster.get_store(ROOT).is_disk_exhausted = true;
+    assert!(!try_full_disk_delivery(cluster, from_ms(12_000)), "the remaining space is for deletions");
+    cluster.get_store(ROOT).is_disk_exhausted = false;
+    assert!(try_full_disk_delivery(cluster, from_ms(12_000)));
+
+    let recent = mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence;
+    mark_group(cluster, ROOT, Timestamp(0), Timestamp(recent.0 - 1));
+    assert!(!try_full_disk_delivery(cluster, recent), "no record above the watermark is due to expire");
+    cluster.run_for(Duration::from_secs(2));
+    assert!(try_full_disk_delivery(cluster, recent));
 }
 
 #[test]

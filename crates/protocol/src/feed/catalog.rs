@@ -139,8 +139,13 @@ impl FeedCatalog {
     /// Returns the bytes that the cluster would hold of a generation at the rate of `load`.
     pub fn project_size(&self, load: &crate::StreamLoad) -> u64 {
         let Some(feed) = self.get_feed(load.feed_id).filter(|feed| feed.end.is_none()) else { return 0 };
+        (load.byte_rate * self.get_disk_retention_seconds(feed) as f64) as u64
+    }
+
+    /// Returns how long a record of the generation `feed` stays on the disks, before it expires or moves to the archive.
+    pub fn get_disk_retention_seconds(&self, feed: &FeedRecord) -> u64 {
         let local_seconds = self.archive.as_ref().map_or(u64::MAX, |archive| archive.local_retention_seconds);
-        (load.byte_rate * feed.retention_seconds.min(local_seconds) as f64) as u64
+        feed.retention_seconds.min(local_seconds)
     }
 
     /// Returns the feed whose hidden table is `feed_id`.

@@ -57,16 +57,13 @@ impl ReplicaHost {
             replica.flush_raft(&mut self.context);
         }
         let leadership = replica.leadership.as_mut().filter(|leadership| leadership.is_serving)?;
-        let lacks_space = leadership.lacks_space(&replica.core, &self.context);
-        let is_full = |&id| leadership.is_full(&replica.core, &self.context, id);
-        let has_full_voter = lacks_space || replica.core.get_configuration().voters.iter().any(is_full);
+        let space = leadership.describe_space(&replica.core, &self.context);
         Some(LeaderStore::new(
             &replica.core,
             &mut leadership.overlay,
             &mut self.context.storage,
             if must_wait { 0 } else { max_batch_bytes },
-            lacks_space,
-            has_full_voter,
+            space,
         ))
     }
 

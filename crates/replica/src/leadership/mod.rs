@@ -29,6 +29,7 @@ use self::catch_up::CatchUpBudget;
 pub use self::delegation::{CommitCondition, ConditionState};
 use self::fences::FenceState;
 pub(crate) use self::fences::is_acknowledgment_valid;
+use self::overlay::GroupSpace;
 pub use self::overlay::LeaderStore;
 use self::spilled_entries::ChunkReads;
 use self::{fanout::QuorumTimer, overlay::Overlay, snapshot::SnapshotSender, transfer::Transfer};
@@ -250,6 +251,16 @@ impl Leadership {
         self.is_full(core, context, core.id)
             || (self.members.iter().any(|member| member.is_live && member.is_full)
                 && !core.get_configuration().has_quorum(has_space))
+    }
+
+    pub fn describe_space(&self, core: &Core, context: &Context) -> GroupSpace {
+        let is_disk_full = self.lacks_space(core, context);
+        let is_full = |&id| self.is_full(core, context, id);
+        GroupSpace {
+            is_disk_full,
+            has_full_voter: is_disk_full || core.get_configuration().voters.iter().any(is_full),
+            is_disk_exhausted: is_disk_full && self.needs_exhausted_disk(core, context),
+        }
     }
 
     pub fn has_recent_quorum(&self, core: &Core, context: &Context) -> bool {

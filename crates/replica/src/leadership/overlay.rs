@@ -166,8 +166,15 @@ pub struct LeaderStore<'a> {
     last_entry_time: Option<MonotonicTime>,
     has_logged_entry: bool,
     initial_damaged_read_count: u64,
-    lacks_space: bool,
-    has_full_voter: bool,
+    space: GroupSpace,
+}
+
+/// The state of a group's disks. See the methods of [`GroupStore`] with the same names.
+#[derive(Clone, Copy)]
+pub(crate) struct GroupSpace {
+    pub is_disk_full: bool,
+    pub has_full_voter: bool,
+    pub is_disk_exhausted: bool,
 }
 
 impl<'a> LeaderStore<'a> {
@@ -176,8 +183,7 @@ impl<'a> LeaderStore<'a> {
         overlay: &'a mut Overlay,
         storage: &'a mut Storage,
         max_batch_bytes: usize,
-        lacks_space: bool,
-        has_full_voter: bool,
+        space: GroupSpace,
     ) -> Self {
         let term = core.raft.term;
         let commit_index = core.raft.raft_log.committed;
@@ -197,8 +203,7 @@ impl<'a> LeaderStore<'a> {
             last_entry_time,
             has_logged_entry,
             initial_damaged_read_count,
-            lacks_space,
-            has_full_voter,
+            space,
         }
     }
 
@@ -238,11 +243,15 @@ impl<'a> LeaderStore<'a> {
 
 impl GroupStore for LeaderStore<'_> {
     fn is_disk_full(&self) -> bool {
-        self.lacks_space
+        self.space.is_disk_full
     }
 
     fn has_full_voter(&self) -> bool {
-        self.has_full_voter
+        self.space.has_full_voter
+    }
+
+    fn is_disk_exhausted(&self) -> bool {
+        self.space.is_disk_exhausted
     }
 
     fn has_failed(&self) -> bool {

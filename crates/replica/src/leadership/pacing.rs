@@ -32,6 +32,14 @@ impl Leadership {
         configuration.is_voter(id) && !is_replaceable && !self.has_unpaced_quorum(core)
     }
 
+    /// Returns whether a commit would need a disk whose space is exhausted.
+    pub(super) fn needs_exhausted_disk(&self, core: &Core, context: &Context) -> bool {
+        let is_exhausted =
+            |id| self.find_member(id).is_some_and(|member| member.window_bytes >= Some(EXHAUSTED_WINDOW_BYTES));
+        context.storage.is_space_exhausted()
+            || !core.get_configuration().has_quorum(|id| self.is_in_sync(core, id) && !is_exhausted(id))
+    }
+
     /// Measures the store once in each election timeout while a member requests a snapshot.
     pub(super) fn measure_requested_snapshot(&mut self, core: &Core, context: &Context) {
         let is_requested =

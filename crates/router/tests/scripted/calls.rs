@@ -9,6 +9,17 @@ use std::time::Duration;
 const NO_LEADER: GroupError = GroupError::NotLeader { leader: None };
 
 #[test]
+fn test_delivery_to_a_full_disk_is_not_retried() {
+    let mut fixture = Fixture::new();
+    let value = FeedValue { version: Timestamp(1), payload: None };
+    let request = GroupRequest::Feed(Box::new(FeedRequest::Apply(vec![(create_key(1, 0), value)])));
+    fixture.run_router(|router, context| router.submit_call(context, 0, GroupId(1), request, context.now + TIMEOUT));
+    fixture.answer_request(1, Err(GroupError::DiskFull));
+    fixture.advance_time(1_000);
+    fixture.assert_no_request();
+}
+
+#[test]
 fn test_redirect_is_followed_and_cached() {
     let mut fixture = Fixture::without_routes(&RouterConfig::default(), LOCAL_NODE_ID, create_map(3));
     fixture.submit_write(3, 1);
