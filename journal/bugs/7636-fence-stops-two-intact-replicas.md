@@ -34,9 +34,13 @@ The first attempt kept the fence unless the quorum needed that member, but B is 
 Doing so throughout format version 9 was rejected, because it would bring bug 594 back to clusters without an old node. The lifted fences are only in memory. If A restarts before the replacement, or C leads, B keeps its fence until it is upgraded.
 The tests are `test_leader_replaces_a_fenced_voter_beside_a_member_whose_release_keeps_its_fences` and its neighbour.
 
-**Five voters (open).** With two fenced members of which one returns, three intact replicas of five do not serve, since the fences are lifted together. That rule stays: the silent member can lead a later term if the claim was wrong.
-But `status` named no cause. It now shows the group as waiting for the silent member, and both starting and removing that one end the wait (`test_status_names_the_absent_member_that_keeps_another_one_fenced`).
-`test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members` is expected to fail. A repeated `trust-disk` could lift such a fence, but that was not tried.
+**Five voters.** With two fenced members of which one returned, three intact replicas of five did not serve, since the fences were lifted together. At first `status` only named the silent member.
+The objection to lifting one fence was that the silent member could lead a later term, and give the returned one a forgotten entry. That ends once a quorum has an entry of the leader's term, because every later leader then has that entry.
+A leader that was elected after its latest fence therefore counts the reports of verified members towards such a quorum, and then lifts their fences. A follower keeps its own until it leads or the silent member is removed.
+A fenced member's acknowledgments still do not count, so it would have received only its first batch of entries. Its reports now advance the leader's next index.
+
+The tests are `test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members` and `test_one_of_two_fences_stays_until_a_quorum_has_an_entry_of_the_leaders_term`.
+The test of that message of `status` was removed with the message, since the wait no longer exists. A leader of release 0.2.0 still lifts no fence.
 
 ## An interrupted boot made `trust-disk` refuse a current disk
 

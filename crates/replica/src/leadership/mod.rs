@@ -93,6 +93,8 @@ impl Member {
 
 pub(crate) struct Leadership {
     pub term: Term,
+    /// The node has fenced a member since the election, so a trusted disk can have forgotten an acknowledgment of this term.
+    pub precedes_fence: bool,
     started_at: MonotonicTime,
     /// An entry of this term is applied, so the store holds every earlier write.
     pub is_serving: bool,
@@ -137,6 +139,7 @@ impl Leadership {
     pub fn new(core: &Core, context: &mut Context) -> Self {
         let mut leadership = Self {
             term: core.raft.term,
+            precedes_fence: false,
             started_at: context.now,
             is_serving: false,
             overlay: Overlay::default(),

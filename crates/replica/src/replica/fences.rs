@@ -8,11 +8,13 @@
 //! fence, this replica's term and a log that is a prefix of this replica's. No such member then has an entry that the
 //! trusted disk has forgotten and this replica lacks, and none leads a later term from which it could get one. A member of a
 //! removed node delays only the end of its own fence. It is still asked, because the group can need it for its quorum.
+//!
+//! A leader that was elected after its latest fence need not wait for a silent member, once a quorum has an entry of its term.
+//! Every later leader has that entry, so a member that has made such a report can no longer receive a forgotten one.
 
 use std::collections::BTreeMap;
 
-use coppicedb_protocol::NodeId;
-use raft::INVALID_ID;
+use raft::ProgressState;
 
 use super::Replica;
 use crate::context::{Context, NO_RECORD};
@@ -29,6 +31,9 @@ impl Replica {
     /// Discards the reports that precede a new fence.
     pub fn restart_fence_check(&mut self) {
         self.fence_check = None;
+        if let Some(leadership) = &mut self.leadership {
+            leadership.precedes_fence = true;
+        }
     }
 
     /// Returns the fenced members of the applied configuration and of all later ones.
@@ -50,16 +55,23 @@ impl Replica {
                 && self.core.raft.raft_log.match_term(last.index, last.term))
     }
 
-    /// Returns the nodes of the silent members that keep an answering one fenced, while the group does not serve.
-    pub(super) fn list_fence_blockers(&self, context: &Context) -> Vec<NodeId> {
-        let is_serving = (self.leadership.as_ref())
-            .map_or(self.core.raft.leader_id != INVALID_ID, |leadership| leadership.is_serving);
-        let Some(check) = self.fence_check.as_ref().filter(|check| !is_serving && !check.reports.is_empty()) else {
-            return Vec::new();
+    /// Returns whether this replica has led since its latest fence, and a quorum has an entry of its term. A fenced member
+    /// counts by its report, and only if it `is_verified`.
+    fn has_quorum_in_own_term(&self, context: &Context, is_verified: impl Fn(&ReplicaId) -> bool) -> bool {
+        let raft = &self.core.raft;
+        let is_in_term = |index| raft.raft_log.match_term(index, raft.term);
+        let has_entry = |id: ReplicaId| {
+            if id == self.core.id {
+                is_in_term(raft.raft_log.persisted)
+            } else if context.is_fenced(self.core.group_id, id) {
+                let report = self.fence_check.as_ref().and_then(|check| check.reports.get(&id));
+                is_verified(&id) && report.is_some_and(|report| report.last.term == raft.term)
+            } else {
+                raft.prs().get(id.0).is_some_and(|progress| is_in_term(progress.matched))
+            }
         };
-        let mut ids = self.list_fenced_members(context);
-        ids.retain(|&id| !check.reports.contains_key(&id) && !context.cluster.is_removed(id));
-        ids.into_iter().map(ReplicaId::get_node_id).collect()
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.precedes_fence)
+            && self.core.get_configuration().has_quorum(has_entry)
     }
 
     /// Returns the members whose fences can be lifted, or else asks them again. Call it at each tick.
@@ -77,7 +89,8 @@ impl Replica {
         let follows_leader = self.core.get_last_position().term == self.core.raft.term;
         let are_others_verified = ids.iter().all(|id| is_verified(id) || context.cluster.is_removed(*id));
         let verified_ids = Vec::from_iter(ids.iter().copied().filter(is_verified));
-        if follows_leader && are_others_verified && !verified_ids.is_empty() {
+        let can_lift = (follows_leader && are_others_verified) || self.has_quorum_in_own_term(context, is_verified);
+        if can_lift && !verified_ids.is_empty() {
             self.fence_check = None;
             return verified_ids;
         }
@@ -100,6 +113,14 @@ impl Replica {
         if let Some(leadership) = &mut self.leadership {
             tracing::debug!(group_id = %self.core.group_id, ?report, has_other_history, "a fenced member has reported");
             leadership.observe_fenced_history(report.id, has_other_history);
+        }
+        // Without its acknowledgments, Raft would send the same first batch for ever.
+        if self.leadership.is_some()
+            && self.has_log_prefix(report.last)
+            && let Some(progress) = self.core.raft.mut_prs().get_mut(report.id.0)
+            && progress.state == ProgressState::Probe
+        {
+            progress.next_idx = progress.next_idx.max(report.last.index + 1);
         }
         if let Some(check) = &mut self.fence_check {
             check.reports.insert(report.id, report);

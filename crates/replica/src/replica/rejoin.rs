@@ -283,7 +283,6 @@ impl Replica {
         if !self.is_rejoining() && self.core.raft.leader_id == INVALID_ID {
             nodes.extend(self.iterate_unmet_floors(context, self.core.get_last_position()));
         }
-        nodes.extend(self.list_fence_blockers(context));
         nodes.into_iter().collect()
     }
 

@@ -1,7 +1,5 @@
 //! Rejoins that end without a member's report, by a resume token or on an operator's word.
 
-use std::collections::BTreeSet;
-
 use coppicedb_protocol::{Column, Effect, GroupStore};
 use coppicedb_replica::{DiskObjection, ReplicaConfig, Role};
 use coppicedb_storage::memory::DiskImage;
@@ -455,40 +453,58 @@ fn test_needed_voter_is_replaced_after_the_return_of_a_member_whose_release_keep
     assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, snapshot_count + 1);
 }
 
-/// Returns five voters, of which machines 0 and 1 are trusted, machine 3 has returned, and machines 2 and 4 are down.
-fn start_one_of_two_fenced_members() -> Cluster {
+/// Returns five voters, of which machines 0 and 1 are trusted and the others are down. Machines 3 and 4 are fenced, and have
+/// missed `value_count` values of 64 KiB.
+fn fence_two_of_five_members(value_count: u8) -> Cluster {
     let mut cluster = create_five_voters_without_a_zone();
     cluster.write_durably(GROUP);
+    for index in 0..value_count {
+        let leader = cluster.find_leader(GROUP).unwrap();
+        let effect = Effect::Put { column: Column(9), key: vec![index].into(), value: vec![0; 64 << 10].into() };
+        cluster.get_host(leader).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.write_durably(GROUP);
+    }
     (0..3).for_each(|index| reboot_machine(&mut cluster, index));
     cluster.run_for(2 * SECOND);
     (0..2).for_each(|index| assert_eq!(cluster.get_host(index).trust_disk(), Ok(vec![GROUP])));
     cluster.run_for(SECOND);
     cluster.kill_process(2);
-    cluster.start_machine(3);
-    cluster.run_for(5 * SECOND);
     cluster
 }
 
 #[test]
-#[should_panic(expected = "known issue 636")]
 fn test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members() {
-    let mut cluster = start_one_of_two_fenced_members();
-    cluster.run_for(10 * SECOND);
-    assert!((0..2).all(|index| cluster.get_status(index, GROUP).unwrap().awaited_nodes.is_empty()), "known issue 636");
-    cluster.write_durably(GROUP);
+    for value_count in [0, 40] {
+        let mut cluster = fence_two_of_five_members(value_count);
+        cluster.start_machine(3);
+        cluster.run_for(15 * SECOND);
+        assert!((0..2).all(|index| cluster.get_status(index, GROUP).unwrap().awaited_nodes.is_empty()));
+        cluster.write_durably(GROUP);
+        [2, 4].into_iter().for_each(|index| cluster.start_machine(index));
+        cluster.verify_groups();
+    }
 }
 
+/// Machine 4 could still win an election with the votes of the machines that lack that entry.
 #[test]
-fn test_status_names_the_absent_member_that_keeps_another_one_fenced() {
-    let mut cluster = start_one_of_two_fenced_members();
-    let node_id = cluster.machines[4].node_id;
-    for _ in 0..30 {
-        let statuses = (0..2).map(|index| cluster.get_status(index, GROUP).unwrap());
-        let awaited_nodes = BTreeSet::from_iter(statuses.flat_map(|status| status.awaited_nodes));
-        assert_eq!(awaited_nodes, [node_id].into());
-        cluster.run_for(SECOND / 10);
+fn test_one_of_two_fences_stays_until_a_quorum_has_an_entry_of_the_leaders_term() {
+    let mut cluster = fence_two_of_five_members(0);
+    cluster.network.queue_filter = Some(|_, receiver, message| receiver < 2 && message.contains("Append {"));
+    cluster.start_machine(3);
+    cluster.run_for(5 * SECOND);
+    // A replica queries a member at each tick for as long as it has fenced it.
+    cluster.network.queued_messages.clear();
+    cluster.network.queue_filter = Some(|sender, receiver, message| {
+        (receiver < 2 && message.contains("Append {")) || (sender < 2 && receiver == 3 && message.contains("Query("))
+    });
+    cluster.run_for(SECOND / 2);
+    for index in 0..2 {
+        let is_query =
+            |(sender, _, message): &&(usize, _, _)| *sender == index && format!("{message:?}").contains("Query(");
+        let query_count = cluster.network.queued_messages.iter().filter(is_query).count();
+        assert!(query_count >= 4, "index={index} has lifted its fence: query_count={query_count}");
     }
-    cluster.remove_node(node_id);
+    cluster.release_messages();
     cluster.write_durably(GROUP);
 }
 
