@@ -1,6 +1,7 @@
 //! The state that all replicas of a node share, and the sending of their messages.
 
 mod catch_up_limiter;
+mod catch_up_space;
 mod cluster_view;
 mod copy_pacer;
 mod disk_monitor;
@@ -16,6 +17,7 @@ use coppicedb_storage::{LogSequence, Storage};
 use rustc_hash::FxHashMap;
 
 use self::catch_up_limiter::CatchUpLimiter;
+use self::catch_up_space::CatchUpSpace;
 use self::cluster_view::ClusterView;
 pub(crate) use self::copy_pacer::CopyPacer;
 use self::disk_monitor::DiskMonitor;
@@ -107,6 +109,7 @@ pub(crate) struct Context {
     pub snapshot_budget_bytes: i64,
     pub optional_transfer_budget: u32,
     pub catch_up: CatchUpLimiter,
+    pub catch_up_space: CatchUpSpace,
     pub quorum_allowance: QuorumAllowance,
     backlog_budget_bytes: i64,
     disk: DiskMonitor,
@@ -150,6 +153,7 @@ impl Context {
             snapshot_budget_bytes: 0,
             optional_transfer_budget: 0,
             catch_up: CatchUpLimiter::default(),
+            catch_up_space: CatchUpSpace::default(),
             quorum_allowance: QuorumAllowance::default(),
             backlog_budget_bytes: 0,
             disk: DiskMonitor::new(election_ticks),
@@ -271,6 +275,7 @@ impl Context {
         self.storage.handle_tick();
         self.disk.handle_tick(&self.storage);
         self.catch_up.handle_tick();
+        self.catch_up_space.handle_tick(&self.storage);
         let allowance_bytes = self.config.max_uncommitted_bytes as u64;
         self.quorum_allowance.handle_tick(allowance_bytes, self.storage.is_buffer_limit_exceeded());
         let tick_bytes = self.config.snapshot_bytes_per_second as f64 * self.config.heartbeat_interval.as_secs_f64();

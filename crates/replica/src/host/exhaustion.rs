@@ -24,6 +24,10 @@ fn is_volume_shared(statistics: &StorageStatistics) -> bool {
     statistics.used_disk_bytes < statistics.total_disk_bytes / 2
 }
 
+fn get_gain_divisor(statistics: &StorageStatistics) -> u64 {
+    if is_volume_shared(statistics) { SHARED_VOLUME_GAIN_DIVISOR } else { GAIN_DIVISOR }
+}
+
 /// Describes the time since the disk space became exhausted.
 #[derive(Default)]
 pub(super) struct SnapshotRequests {
@@ -48,6 +52,22 @@ impl SnapshotRequests {
 }
 
 impl ReplicaHost {
+    /// Returns whether the offer `transfer_id`, which has found the disk full, may delete the store of `group_id`. Only a
+    /// smaller snapshot can end the lack of space, so the leader must first learn how small.
+    pub(super) fn can_delete_store_for_offer(&mut self, group_id: GroupId, transfer_id: u64) -> bool {
+        let Some(replica) = self.replicas.touch_replica(group_id).filter(|replica| replica.core.is_intact()) else {
+            return true;
+        };
+        let storage = &self.context.storage;
+        let statistics = storage.get_statistics();
+        let store_bytes = storage.measure_checkpointed_bytes(&replica.core.store_id.get_spaces());
+        // If all stores together gain what the reserve lacks, at least one gains its share of that.
+        let missing_bytes = storage.get_disk_reserve_bytes().saturating_sub(statistics.free_disk_bytes);
+        let share_bytes = missing_bytes as f64 * store_bytes as f64 / statistics.used_disk_bytes.max(1) as f64;
+        let gain_bytes = (store_bytes / get_gain_divisor(&statistics)).min(share_bytes as u64);
+        replica.limit_offered_snapshot(transfer_id, store_bytes - gain_bytes)
+    }
+
     pub(super) fn tick_snapshot_requests(&mut self) {
         let (requests, storage) = (&mut self.snapshot_requests, &self.context.storage);
         if !storage.is_space_exhausted() {
@@ -55,7 +75,7 @@ impl ReplicaHost {
             return;
         }
         let statistics = storage.get_statistics();
-        let gain_divisor = if is_volume_shared(&statistics) { SHARED_VOLUME_GAIN_DIVISOR } else { GAIN_DIVISOR };
+        let gain_divisor = get_gain_divisor(&statistics);
         requests.total_tick_count += 1;
         // A checkpoint or a merge can have changed the size of a store.
         if requests.total_tick_count.is_multiple_of(self.context.election_ticks.into()) {

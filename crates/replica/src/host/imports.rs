@@ -14,7 +14,7 @@ use super::ReplicaHost;
 use super::exports::create_stream_address;
 use super::stream_window::StreamWindow;
 use crate::context::{Address, Context, CopyPacer, NO_RECORD};
-use crate::identity::CommittedState;
+use crate::identity::{CommittedState, LogPosition};
 use crate::message::{
     Body, CopyPriority, FileCopy, SnapshotContents, SnapshotOffer, SnapshotOutcome, StagedFiles, StreamChunk,
     StreamContents, StreamRequest,
@@ -147,6 +147,8 @@ impl ReplicaHost {
             Some(SnapshotOutcome::Refused)
         } else if self.context.storage.get_health().is_full && incoming.is_none_or(|incoming| !incoming.is_received()) {
             // The sender tries again, by which time there can be room.
+            let can_delete = !is_new || self.can_delete_store_for_offer(group_id, transfer_id);
+            let log_base = if can_delete { log_base } else { LogPosition::default() };
             self.make_room_for_snapshot(address, &state, log_base).or(is_new.then_some(SnapshotOutcome::Refused))
         } else {
             self.prepare_installation(address, &state)

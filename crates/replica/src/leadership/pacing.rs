@@ -54,9 +54,17 @@ impl Leadership {
     /// of it. The log is then not retained for it.
     pub(super) fn grants_snapshot_request(&self, core: &Core, member: &Member) -> bool {
         let has_store = |id| id != member.id && self.is_in_sync(core, id) && self.is_intact(core, id);
-        member.is_live
-            && self.snapshot_size.is_some_and(|(size_bytes, _)| Some(size_bytes) <= member.get_max_snapshot_bytes())
-            && core.get_configuration().has_quorum(has_store)
+        member.is_live && self.fits_snapshot_request(member) && core.get_configuration().has_quorum(has_store)
+    }
+
+    fn fits_snapshot_request(&self, member: &Member) -> bool {
+        self.snapshot_size.is_some_and(|(size_bytes, _)| Some(size_bytes) <= member.get_max_snapshot_bytes())
+    }
+
+    /// Returns whether `id` has named the largest snapshot for which it would delete its store, and this one is larger.
+    pub(super) fn exceeds_snapshot_request(&self, id: ReplicaId) -> bool {
+        let member = self.find_member(id).filter(|member| member.get_max_snapshot_bytes().is_some());
+        member.is_some_and(|member| !self.fits_snapshot_request(member))
     }
 
     /// Returns the size of unapplied writes above which the leader refuses further ones.

@@ -26,6 +26,8 @@ pub(super) struct SnapshotSender {
     priority: CopyPriority,
     /// `target` has a full disk, but must not delete its store, because another voter has lost keys.
     must_keep_store: bool,
+    /// It must not delete it to admit a copy either, because the snapshot would gain no space.
+    exceeds_request: bool,
 }
 
 enum Phase {
@@ -67,7 +69,8 @@ impl SnapshotSender {
     fn send_offer(&self, core: &Core, context: &mut Context) {
         let Phase::Offering(transfer) = &self.phase else { return };
         let log = core.get_log();
-        let log_base = Some(log.get_position(log.get_base_index())).filter(|_| !self.must_keep_store);
+        let must_keep_store = self.must_keep_store || (self.exceeds_request && !transfer.is_admitted());
+        let log_base = Some(log.get_position(log.get_base_index())).filter(|_| !must_keep_store);
         transfer.send_offer(core, context, (self.target, self.priority), log_base.unwrap_or_default());
     }
 
@@ -143,7 +146,9 @@ impl Leadership {
             self.members.iter().any(|member| member.id == target && member.is_full)
                 && self.members.iter().any(is_being_repaired)
         };
+        let oversized_ids = Vec::from_iter(targets.iter().copied().filter(|&id| self.exceeds_snapshot_request(id)));
         for sender in &mut self.snapshots {
+            sender.exceeds_request = oversized_ids.contains(&sender.target);
             sender.priority = choose_priority(sender.target);
             sender.must_keep_store = must_keep_store(sender.target);
         }
@@ -156,6 +161,7 @@ impl Leadership {
                     phase: Phase::Probing { resume_index: None },
                     priority: choose_priority(target),
                     must_keep_store: must_keep_store(target),
+                    exceeds_request: oversized_ids.contains(&target),
                 });
             }
         }

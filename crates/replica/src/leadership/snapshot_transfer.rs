@@ -57,6 +57,10 @@ impl SnapshotTransfer {
         !matches!(self.stage, Stage::Small(_))
     }
 
+    pub fn is_admitted(&self) -> bool {
+        !matches!(self.stage, Stage::Admission)
+    }
+
     /// Returns `None` unless the copy can finish, and the log has its position and all later entries.
     pub fn resume_transfer(core: &Core, context: &mut Context, files: StagedFiles) -> Option<Self> {
         let StagedFiles { state, copy, is_source_silent } = files;

@@ -89,10 +89,11 @@ impl Replica {
         let is_admitted = match &mut body {
             RaftBody::Append { previous, commit_index, entries } => {
                 let size_bytes = entries.iter().map(|entry| entry.payload.len()).sum();
-                if previous.index.saturating_add(entries.len() as u64) < *commit_index && size_bytes > 0 {
+                let is_behind = previous.index.saturating_add(entries.len() as u64) < *commit_index;
+                if is_behind && size_bytes > 0 {
                     context.catch_up.charge_entries(&context.config, JobKind::CatchUp, size_bytes, context.now);
                 }
-                self.admit_entries(context, size_bytes)
+                self.admit_entries(context, size_bytes, is_behind)
             }
             RaftBody::AppendResponse { index, rejection_hint } => {
                 *index <= last.index

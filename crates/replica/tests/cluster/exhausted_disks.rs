@@ -222,14 +222,15 @@ fn take_freed_space(cluster: &mut Cluster, write: impl Fn(&mut Cluster)) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 741")]
 fn test_follower_keeps_a_store_whose_missed_entries_have_left_the_leaders_memory() {
-    for (log_memory_bytes, message) in [(128 << 20, "the control has failed"), (1 << 20, "known issue 741")] {
+    for log_memory_bytes in [128 << 20, 1 << 20] {
         let mut cluster = create_cluster(log_memory_bytes);
         write_values(&mut cluster, 300);
         cluster.run_for(5 * SECOND);
         take_freed_space(&mut cluster, |cluster| write_values(cluster, 1));
-        assert!(cluster.get_host(2).is_intact(), "{message}");
+        assert!(cluster.get_host(2).is_intact(), "log_memory_bytes={log_memory_bytes}");
+        cluster.machines[2].disk.set_capacity(1 << 30);
+        assert_follower_recovers(&mut cluster);
     }
 }
 
@@ -259,12 +260,31 @@ fn test_small_deletion_frees_space_on_an_exhausted_follower() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 740")]
 fn test_follower_that_the_quorum_needs_keeps_the_space_for_a_deletion() {
     let mut cluster = create_cluster(128 << 20);
     write_values(&mut cluster, 600);
     assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked);
     cluster.kill_process(1);
     cluster.run_for(30 * SECOND);
-    assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked, "known issue 740");
+    assert!(!cluster.get_host(2).get_storage().get_health().is_log_blocked);
+    cluster.start_machine(1);
+    cluster.write_durably(GROUP);
+    cluster.wait_until(|cluster| cluster.get_host(0).is_leader(GROUP));
+    delete_values(&mut cluster);
+    assert_follower_recovers(&mut cluster);
+}
+
+#[test]
+fn test_exhausted_follower_that_the_quorum_needs_receives_a_backlog_that_fits() {
+    let mut cluster = create_cluster(128 << 20);
+    cluster.machines[2].disk.set_capacity(1 << 30);
+    write_values(&mut cluster, 4_000);
+    cluster.run_for(5 * SECOND);
+    let disk = &cluster.machines[2].disk;
+    disk.set_capacity(disk.get_used_bytes() + (7 << 20));
+    cluster.run_for(SECOND);
+    write_values(&mut cluster, 20);
+    assert!(cluster.get_host(2).get_storage().is_space_exhausted());
+    cluster.kill_process(1);
+    assert!(cluster.write_durably(GROUP) < 2 * SECOND);
 }

@@ -87,14 +87,26 @@ pub struct StorageStatistics {
 impl Storage {
     /// Returns whether the volume has less free space than its reserve.
     pub fn is_below_disk_reserve(&self) -> bool {
-        self.disk_usage.free_bytes < self.disk_usage.limit_reserve(self.config.reserved_disk_bytes)
+        self.disk_usage.free_bytes < self.get_disk_reserve_bytes()
+    }
+
+    /// Returns the free space below which the volume counts as full.
+    pub fn get_disk_reserve_bytes(&self) -> u64 {
+        self.disk_usage.limit_reserve(self.config.reserved_disk_bytes)
+    }
+
+    /// Returns the free space that the unsynced records and the next checkpoint leave. A checkpoint that cannot fit at all
+    /// is not counted, because it keeps no space.
+    pub fn measure_spare_bytes(&self) -> u64 {
+        let free_bytes = self.disk_usage.free_bytes.saturating_sub(self.log_writer.get_unsynced_bytes());
+        free_bytes.checked_sub(self.measure_write_buffers()).unwrap_or(free_bytes)
     }
 
     /// Returns whether a checkpoint of the buffered writes would leave less than a quarter of the disk reserve. That
     /// quarter is for the log record, the checkpoint and the merge of a deletion.
     pub fn is_space_exhausted(&self) -> bool {
         let pending_bytes = self.measure_write_buffers() + self.log_writer.get_unsynced_bytes();
-        let deletion_bytes = self.disk_usage.limit_reserve(self.config.reserved_disk_bytes) / 4;
+        let deletion_bytes = self.get_disk_reserve_bytes() / 4;
         self.is_below_disk_reserve() && self.disk_usage.free_bytes < pending_bytes + deletion_bytes
     }
 
