@@ -69,6 +69,10 @@ impl ReplicaConfig {
         (self.log_memory_bytes / 64).clamp(2 << 10, 4 << 20)
     }
 
+    pub(crate) fn compute_catch_up_tick_bytes(&self) -> usize {
+        (self.catch_up_bytes_per_second as f64 * self.heartbeat_interval.as_secs_f64()) as usize
+    }
+
     /// Timeouts are counted in ticks, so time during which this process did not run counts as one tick.
     pub(crate) fn convert_to_ticks(&self, duration: Duration) -> u32 {
         u32::try_from(duration.as_nanos() / self.heartbeat_interval.as_nanos().max(1)).unwrap_or(u32::MAX)

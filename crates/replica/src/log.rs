@@ -76,6 +76,26 @@ fn get_entry_bytes(entry: &Entry) -> usize {
 pub(crate) struct CatchUpLimit {
     pub last_index: LogIndex,
     pub remaining_bytes: usize,
+    /// What the links to the receivers permit of `remaining_bytes`.
+    pub link_bytes: usize,
+    /// The bytes that were sent, and are not charged to those links yet.
+    pub sent_bytes: usize,
+}
+
+impl CatchUpLimit {
+    pub fn new(last_index: LogIndex) -> Self {
+        Self { last_index, remaining_bytes: 0, link_bytes: 0, sent_bytes: 0 }
+    }
+
+    fn get_sendable_bytes(self) -> usize {
+        self.remaining_bytes.min(self.link_bytes)
+    }
+
+    fn charge_entries(&mut self, size_bytes: usize) {
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(size_bytes);
+        self.link_bytes = self.link_bytes.saturating_sub(size_bytes);
+        self.sent_bytes += size_bytes;
+    }
 }
 
 pub(crate) struct MemoryLog {
@@ -113,20 +133,26 @@ impl MemoryLog {
         self.catch_up_limit.set(limit);
     }
 
-    pub fn raise_catch_up_limit(&mut self, size_bytes: usize) {
+    pub fn raise_catch_up_limit(&mut self, size_bytes: usize, link_bytes: usize) {
         if let Some(limit) = self.catch_up_limit.get_mut() {
             limit.remaining_bytes += size_bytes;
+            limit.link_bytes = link_bytes;
         }
+    }
+
+    /// Returns the size of the old entries that were sent under a limit since the previous call.
+    pub fn take_sent_catch_up_bytes(&mut self) -> usize {
+        self.catch_up_limit.get_mut().as_mut().map_or(0, |limit| std::mem::take(&mut limit.sent_bytes))
     }
 
     pub fn lower_catch_up_limit(&mut self, size_bytes: usize) {
         if let Some(limit) = self.catch_up_limit.get_mut() {
-            limit.remaining_bytes = limit.remaining_bytes.saturating_sub(size_bytes);
+            limit.charge_entries(size_bytes);
         }
     }
 
     pub fn get_remaining_catch_up_bytes(&self) -> usize {
-        self.catch_up_limit.get().map_or(usize::MAX, |limit| limit.remaining_bytes)
+        self.catch_up_limit.get().map_or(usize::MAX, CatchUpLimit::get_sendable_bytes)
     }
 
     pub fn is_catch_up_limit_exhausted(&self) -> bool {
@@ -223,7 +249,7 @@ impl raft::Storage for MemoryLog {
         }
         // Only a read for an append message can be postponed. The next tick sends that message again.
         let limit = self.catch_up_limit.get().filter(|limit| context.can_async() && low <= limit.last_index);
-        let remaining_bytes = limit.map_or(u64::MAX, |limit| limit.remaining_bytes as u64);
+        let remaining_bytes = limit.map_or(u64::MAX, |limit| limit.get_sendable_bytes() as u64);
         if remaining_bytes == 0 || (self.are_entries_withheld && context.can_async()) {
             return Err(StorageError::LogTemporarilyUnavailable.into());
         }
@@ -235,7 +261,7 @@ impl raft::Storage for MemoryLog {
         });
         let entries: Vec<_> = entries.cloned().collect();
         if let Some(mut limit) = limit {
-            limit.remaining_bytes = limit.remaining_bytes.saturating_sub(entries.iter().map(get_entry_bytes).sum());
+            limit.charge_entries(entries.iter().map(get_entry_bytes).sum());
             self.catch_up_limit.set(Some(limit));
         }
         Ok(entries)

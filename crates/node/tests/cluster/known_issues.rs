@@ -106,9 +106,8 @@ fn write_large_items(cluster: &mut Cluster, table: &Table, gateway: usize, item_
 
 /// Every frame for the node waits behind the appends. These links never close, so no append is sent twice.
 #[test]
-#[should_panic(expected = "known issue 707")]
 fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
-    for (link_bytes_per_second, message) in [(125e6, "the control has failed"), (6.25e6, "known issue 707")] {
+    for link_bytes_per_second in [125e6, 6.25e6] {
         let (mut cluster, table) = create_single_leaf_cluster(0);
         let leader = cluster.find_leader(table.0.root_group_id);
         let controller = cluster.find_leader(GroupId::CONTROLLER);
@@ -124,7 +123,12 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
             cluster.now - started_at
         });
         let max_duration = read_durations.max().unwrap();
-        assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
+        assert!(max_duration < SECOND, "link_bytes_per_second={link_bytes_per_second}: max_duration={max_duration:?}");
+        // The 100 MB take 16 s on the slower link.
+        let get_last_index = |cluster: &mut Cluster, index| {
+            cluster.get_node(index).get_replica_host().get_synced_index(table.0.root_group_id)
+        };
+        assert!(get_last_index(&mut cluster, follower) >= 250, "link_bytes_per_second={link_bytes_per_second}");
     }
 }
 

@@ -22,8 +22,7 @@ impl CatchUpLimiter {
     /// Returns one group's bytes for this tick. `was_exhausted` tells whether it has used all of its previous share.
     pub fn take_share(&mut self, config: &ReplicaConfig, was_exhausted: bool) -> usize {
         self.current_group_count += usize::from(was_exhausted);
-        let tick_bytes = config.catch_up_bytes_per_second as f64 * config.heartbeat_interval.as_secs_f64();
-        (tick_bytes as usize / self.previous_group_count.max(1)).max(1)
+        (config.compute_catch_up_tick_bytes() / self.previous_group_count.max(1)).max(1)
     }
 
     /// Charges entries that were sent or received. A pause can span two heartbeats, so that a leader learns of it.

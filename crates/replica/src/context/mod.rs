@@ -6,6 +6,7 @@ mod cluster_view;
 mod copy_pacer;
 mod disk_monitor;
 mod generations;
+mod link_windows;
 mod outbox;
 mod quorum_allowance;
 
@@ -22,6 +23,8 @@ use self::cluster_view::ClusterView;
 pub(crate) use self::copy_pacer::CopyPacer;
 use self::disk_monitor::DiskMonitor;
 pub(crate) use self::generations::Generations;
+pub(crate) use self::link_windows::LinkUsage;
+use self::link_windows::LinkWindows;
 use self::outbox::Outbox;
 use self::quorum_allowance::QuorumAllowance;
 use crate::host::exports::Exports;
@@ -110,6 +113,7 @@ pub(crate) struct Context {
     pub optional_transfer_budget: u32,
     pub catch_up: CatchUpLimiter,
     pub catch_up_space: CatchUpSpace,
+    pub link_windows: LinkWindows,
     pub quorum_allowance: QuorumAllowance,
     backlog_budget_bytes: i64,
     disk: DiskMonitor,
@@ -122,6 +126,7 @@ impl Context {
         Self {
             node_id,
             election_ticks,
+            link_windows: LinkWindows::new(config.compute_catch_up_tick_bytes()),
             config,
             storage,
             incarnation: rng.u32(1..),
@@ -275,6 +280,7 @@ impl Context {
         self.storage.handle_tick();
         self.disk.handle_tick(&self.storage);
         self.catch_up.handle_tick();
+        self.link_windows.handle_tick();
         self.catch_up_space.handle_tick(&self.storage);
         let allowance_bytes = self.config.max_uncommitted_bytes as u64;
         self.quorum_allowance.handle_tick(allowance_bytes, self.storage.is_buffer_limit_exceeded());

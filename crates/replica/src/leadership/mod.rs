@@ -25,7 +25,7 @@ use raft::ProgressState;
 pub(crate) use self::barrier::BarrierProgress;
 pub use self::barrier::{BarrierToken, TermConfirmation};
 use self::bulk_pacing::{BulkPacer, MemberProgress};
-use self::catch_up::CatchUpBudget;
+use self::catch_up::{CatchUpBudget, SentEntries};
 pub use self::delegation::{CommitCondition, ConditionState};
 use self::fences::FenceState;
 pub(crate) use self::fences::is_acknowledgment_valid;
@@ -69,6 +69,8 @@ struct Member {
     confirmed_round: u64,
     chunk_reads: ChunkReads,
     progress: MemberProgress,
+    /// The old entries that it has yet to acknowledge, the oldest first.
+    sent_entries: VecDeque<SentEntries>,
 }
 
 impl Member {
@@ -192,6 +194,7 @@ impl Leadership {
                     confirmed_round: 0,
                     chunk_reads: ChunkReads::default(),
                     progress: MemberProgress::default(),
+                    sent_entries: VecDeque::new(),
                 };
                 self.members.push(member);
             }
