@@ -18,3 +18,29 @@ fn test_refused_transactions_use_no_log_space() {
     let entry_count = count_entries(&cluster) - initial_count;
     assert!(entry_count < 25, "50 refused transactions logged entry_count={entry_count}");
 }
+
+/// The larger delivery needs a grant.
+#[test]
+fn test_overdue_record_of_a_stream_passes_the_admission_of_a_full_node() {
+    let (mut cluster, table) = known_issues::create_single_leaf_cluster(0);
+    known_issues::write_large_items(&mut cluster, &table, 0, 250);
+    let options = StreamOptions { retention_seconds: Some(5), ..StreamOptions::default() };
+    let changes = [StreamChange::Enable(StreamViewType::KeysOnly), StreamChange::SetOptions(options)];
+    let [feed_id, _] =
+        changes.map(|change| deliveries::add_feed(&mut cluster, &table, TableChange::ChangeStream(change)));
+    cluster.advance_time(Duration::from_secs(10));
+    cluster.disks.iter().for_each(|disk| disk.set_capacity(disk.get_used_bytes() * 114 / 100));
+    cluster.advance_time(Duration::from_secs(1));
+    for size_bytes in [100, 1 << 20] {
+        assert!(cluster.iterate_nodes().all(|(_, node)| node.get_replica_host().get_storage().get_health().is_full));
+        let key = coppicedb_model::build_key(feed_id, b"hash", size_bytes.to_string().as_bytes());
+        let value = FeedValue { version: Timestamp(1), payload: Some(vec![0; size_bytes].into()) };
+        let request = GroupRequest::Feed(Box::new(FeedRequest::Apply(vec![(key, value)])));
+        let job = JobRequest::Call { group_id: None, request };
+        let result = cluster.execute_request(0, ClientRequest::Job(Box::new(job)));
+        assert!(
+            matches!(result, Ok(ClientResponse::Job(JobResponse::Call(Ok(_))))),
+            "size_bytes={size_bytes}: {result:?}"
+        );
+    }
+}

@@ -96,7 +96,7 @@ pub fn create_single_leaf_cluster(item_count: u32) -> (Cluster, Table) {
     (cluster, table)
 }
 
-fn write_large_items(cluster: &mut Cluster, table: &Table, gateway: usize, item_count: u32) {
+pub fn write_large_items(cluster: &mut Cluster, table: &Table, gateway: usize, item_count: u32) {
     for id in 0..item_count {
         let request = create_large_put(cluster, table, id);
         cluster.execute_request(gateway, request).unwrap();
