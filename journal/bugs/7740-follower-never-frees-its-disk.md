@@ -43,6 +43,9 @@ A node that has filled its disk can take about 10 s longer to free it after a de
 `test_each_refusing_replica_soon_gets_a_snapshot_if_own_data_fills_the_disk` fails with the doubled delay.
 The other tests of `exhausted_disks.rs` check that the refusal blocks no commit, and that a needed or briefly exhausted follower keeps its store.
 
-A follower that the quorum needs still accepts what it has missed, even if that takes its last space, because its group would otherwise stop. Its leader refuses client writes meanwhile.
-`test_follower_that_the_quorum_needs_keeps_the_space_for_a_deletion` shows that its log is then blocked, and is expected to fail.
-So is `test_small_deletion_frees_space_on_an_exhausted_follower`, since the fix of 741 grants a snapshot only if the store has shrunk by one part in 32.
+A follower that the quorum needed at first accepted all that it had missed, because its group would otherwise stop. If that did not fit, the group stopped anyway, and the blocked log stopped the node's other groups and every later deletion.
+Entries that further committed ones follow may now take only half of the space that was spare when the exhaustion began. The end of the log is accepted as before, so a deletion still commits.
+The cost is that a backlog which needs the other half now waits for another member. `test_follower_that_the_quorum_needs_keeps_the_space_for_a_deletion` failed without that limit,
+and `test_exhausted_follower_that_the_quorum_needs_receives_a_backlog_that_fits` checks that it refuses no smaller backlog.
+
+`test_small_deletion_frees_space_on_an_exhausted_follower` is expected to fail, since the fix of 741 grants a snapshot only if the store has shrunk by one part in 32.

@@ -18,11 +18,17 @@ The size is encoded in the reserved values of `window_bytes`, which a leader of 
 
 **Result.** The finder's script deleted no store, and read all 12 tables. After the deletion of a table or the expiry of a stream, the smaller disk of bug 740 was free after 10 s. Those ran once each.
 
+**Offers that the follower did not request.** As in 0.2.0, a follower with a full disk also deleted a store whose missed entries had left the leader's memory, whatever the size of the snapshot.
+It now refuses the first such offer, and reports a size in the same way. The leader's later offers permit the deletion only while its store is within that size.
+The required gain is the store's share of what the reserve lacks, if that is less than the usual fraction. With a fixed fraction, many stores that had each shrunk a little would all have stayed, although together they would have fitted.
+A copy that has filled the disk by itself still deletes the old store at once. The cost is one more offer, about 2 s, before a deletion frees such a follower.
+
 **What remains.** A store is still deleted if its group has shrunk, or if the follower holds that many overwritten values, and the other program can then take the space.
-As in 0.2.0, so is a store whose missed entries have left the leader's memory. A deletion of less than the required share frees nothing on that follower until then.
+A deletion of less than the required share frees nothing on that follower until its missed entries leave the leader's memory.
 
 **Tests.** `test_follower_keeps_its_store_while_another_program_takes_all_free_space` failed without the fix. `test_follower_deletes_only_the_store_that_has_shrunk` checks that a request which was not granted blocks no other.
-Three tests of what remains are expected to fail: `test_follower_keeps_a_shrunk_store_while_another_program_takes_all_free_space`, `test_follower_keeps_a_store_whose_missed_entries_have_left_the_leaders_memory`
+`test_follower_keeps_a_store_whose_missed_entries_have_left_the_leaders_memory` failed without the second fix.
+Two tests of what remains are expected to fail: `test_follower_keeps_a_shrunk_store_while_another_program_takes_all_free_space`
 and `test_small_deletion_frees_space_on_an_exhausted_follower`. The case of overwritten values has none.
 
 The same test of disk space ran mixed releases. They lost nothing, but a small disk is freed only once all nodes are upgraded.
