@@ -280,7 +280,7 @@ fn test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing() {
     let keys = Vec::from_iter((0..2_000).flat_map(|index| node.append_record(index % 4, &[FAULTY], 20_000)));
     for index in 0..3_000 {
         node.append_record(index % 4, &[FAULTY], 20_000);
-        node.run_for(&mut dispatcher, 2 * TICK);
+        node.clock.run_for(&mut dispatcher, 2 * TICK);
     }
     assert_eq!(keys.iter().filter(|key| !node.is_applied(key)).count(), 0);
 }

@@ -96,7 +96,11 @@ impl<'a> FeedExecutor<'a> {
             }
             FeedRequest::MarkFeeds { rank, previous_sequence, watermarks, needs_ownership } => {
                 feeds.record_mark(context.now, *rank, watermarks);
-                let awaited_feed_ids = feeds.list_awaited_feeds(context.map);
+                let mut awaited_feed_ids = feeds.list_awaited_feeds(context.map);
+                // A full disk takes a stream's records only near its watermark.
+                if context.store.is_disk_full() {
+                    awaited_feed_ids.extend(feeds.get_stream_ids());
+                }
                 let ownership = needs_ownership.then(|| self.collect_ownership(context, watermarks.keys())).flatten();
                 let mark = self.build_mark(context, *previous_sequence);
                 FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids, ownership })
