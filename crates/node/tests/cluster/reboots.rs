@@ -159,6 +159,45 @@ fn test_group_serves_after_a_reboot_while_a_peer_is_down() {
     }
 }
 
+/// Node 1 stops cleanly, and node 0 is cut off with its tokens and is removed. Node 1 later returns to its disk from that
+/// stop, and reaches only node 0. Both then have the input of a reboot while node 2 is down.
+#[test]
+#[should_panic(expected = "stated limit 844")]
+fn test_removed_node_vouches_for_no_old_disk() {
+    for (is_holder_restarted, message) in [(true, "the control has failed"), (false, "stated limit 844")] {
+        let (mut cluster, table) = create_cluster_with_down_node();
+        cluster.advance_time(2 * SECOND);
+        for begin_step in [Node::begin_shutdown, Node::issue_resume_tokens] {
+            begin_step(cluster.get_node(1));
+            cluster.poll_until(|cluster| cluster.get_node(1).is_shutdown_complete());
+        }
+        cluster.crash_node(1);
+        let image = cluster.disks[1].create_image();
+        cluster.isolate_node(0);
+        cluster.disks[1].lose_power();
+        (1..3).for_each(|index| cluster.start_node(index));
+        let request = AdminRequest::RemoveNode { node_id: cluster.get_node(0).get_node_id() };
+        (1..3).for_each(|index| {
+            cluster.poll_until(|cluster| cluster.execute_admin_request(index, request.clone()).is_ok())
+        });
+        cluster.advance_time(10 * SECOND);
+        table.put_items(&mut cluster, 1, 0..1, 2);
+
+        (1..3).for_each(|index| cluster.crash_node(index));
+        if is_holder_restarted {
+            cluster.crash_node(0);
+            cluster.start_node(0);
+        }
+        cluster.queued_frames.clear();
+        cluster.heal_network();
+        cluster.disks[1].restore_image(&image);
+        cluster.start_node(1);
+        cluster.advance_time(10 * SECOND);
+        let result = read_item(&mut cluster, &table, 1);
+        assert!(result != Ok(ClientResponse::Items([Some(create_item(0, 1))].into())), "{message}");
+    }
+}
+
 #[test]
 fn test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_trusted() {
     let (mut cluster, table) = create_cluster_with_down_node();
