@@ -54,6 +54,7 @@ If they are over 10 s apart in either direction, the round's points are stored a
 **What remains.** An error of up to 10 s, a directory, and a server that has the same wrong time service. The last two give the input of a cluster with right clocks.
 The seconds that wait during an outage of the destination are judged by the clocks at their upload, so an error that begins and ends within it goes unnoticed.
 
-**Tests.** `test_restore_refuses_a_second_on_which_all_clocks_differed_from_the_object_store_also_from_a_copy`, and two in the crate `object-store`.
+**Tests.** `test_restore_refuses_a_second_on_which_all_clocks_differed_from_the_object_store_also_from_a_copy`, and two in the crate `object-store`. The first fails without the comparison.
+Against SeaweedFS, three nodes whose clocks were 60 s behind or ahead were refused, and those with the right time or 5 s ahead were not.
 An earlier test required that a server whose clock is an hour ahead is accepted, which is the input of this bug. `test_restore_accepts_a_late_upload_a_small_difference_from_the_object_store_and_one_wrong_machine` replaces it.
 It keeps the late `Last-Modified` and the other two cases, and adds a server that is 10 s ahead and a coordinator with a wrong clock.

@@ -43,6 +43,8 @@ The first wait also trusted the node's own map. One that preceded both the creat
 That one sent its change to the catalog and so had no UpdateTable that could fail. The new one keeps its partition and its write, and requires that the cut-off leader confirms nothing.
 `test_index_deletion_returns_once_every_group_has_it` now gives its frozen map the version of the deletion.
 
+Both new tests fail without the fix. On five real nodes with two down, four tables with a quorum got 200 after 2.5 s and refused an invalid key at once. Four without one got 500 after 5 s.
+
 **Cost.** Each change of an index takes one more call to the controller, and after 2 s about one to each owner of the table. Writes do no new work.
 While a group of the table is unavailable, UpdateTable of an index fails after 5 s although it applies, so an application that repeats it with a new id is told that the index exists, or does not.
 
