@@ -39,6 +39,7 @@ const TOKEN_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_FAILURE_COUNT: u32 = 5;
 const MIN_FAILURE_DURATION: Duration = Duration::from_secs(300);
 const RUN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_PHASE_PREFIX: &str = "starting again, after: ";
 
 /// An export creates no table, so it has a state of its own and never keeps a restore waiting.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -134,6 +135,15 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    fn start_phase(&self, phase: &str, task_count: u64) {
+        self.status.replace_with(|status| JobStatus {
+            phase: phase.into(),
+            task_count,
+            finished_task_count: 0,
+            ..status.clone()
+        });
+    }
+
     pub async fn run_phase<T: DeserializeOwned>(
         &self,
         host: &impl Host,
@@ -141,13 +151,7 @@ impl Progress {
         location: &Location,
         tasks: Vec<JobTask>,
     ) -> Result<Vec<T>> {
-        let task_count = tasks.len() as u64;
-        self.status.replace_with(|status| JobStatus {
-            phase: phase.into(),
-            task_count,
-            finished_task_count: 0,
-            ..status.clone()
-        });
+        self.start_phase(phase, tasks.len() as u64);
         run_tasks(host, location, tasks, || self.status.borrow_mut().finished_task_count += 1).await
     }
 
@@ -304,7 +308,14 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
         return Ok(());
     }
     if !state.value.is_committed {
-        wait_until_indexes_fit(host, job_id).await?;
+        let wait_for_entries = async |progress: &Progress| {
+            // The cause of an earlier run's failure stays visible.
+            if !progress.status.borrow().phase.starts_with(RETRY_PHASE_PREFIX) {
+                progress.start_phase("waiting for the indexes", 0);
+            }
+            wait_until_indexes_fit(host, job_id).await
+        };
+        track_progress(host, state, wait_for_entries).await??;
         let tables: Vec<_> = kind.list_new_tables(host).await?.into_iter().map(|(_, table)| table).collect();
         reserve_names(host, job_id, &tables).await?;
         state.value.is_committed = true;
@@ -362,7 +373,7 @@ pub(crate) async fn run_job(host: &impl Host, slot: JobSlot, mut state: StoredSt
     if let Err(BackupError::Transient(message)) = &result
         && (is_committed || failure_count < MAX_FAILURE_COUNT || failure_duration < MIN_FAILURE_DURATION)
     {
-        state.value.status.phase = format!("starting again, after: {message}");
+        state.value.status.phase = format!("{RETRY_PHASE_PREFIX}{message}");
         state.save(host).await?;
         host.sleep(RUN_RETRY_INTERVAL).await;
         return Ok(());

@@ -1,7 +1,9 @@
-//! The rounds of a backup while a data group has no quorum.
+//! The rounds of a backup, and a restore, while a data group has no quorum.
 
 use super::*;
-use coppicedb_protocol::{BACKUP_TABLE_NAME, JOB_TABLE_NAME};
+use coppicedb_backup::Response;
+use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType};
+use coppicedb_protocol::{BACKUP_TABLE_NAME, IndexRecord, JOB_TABLE_NAME};
 use std::{cell::Cell, rc::Rc};
 
 impl BackupCheck {
@@ -132,6 +134,37 @@ fn test_uploads_continue_while_the_state_of_the_backup_has_no_quorum() {
             let manifest_count = check.list_manifests().len();
             check.sleep_seconds(120).await;
             ensure!(check.list_manifests().len() > manifest_count, "known issue 239: no round has ended");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn test_restore_of_an_indexed_table_names_an_unavailable_group_and_fails() {
+    run_test_with_profile(
+        2 * TEST_TIMEOUT,
+        |profile| profile.machine_count = 9,
+        async |check| {
+            let machines = check.find_separate_point_log_quorum().await?;
+            let hash_attributes = vec![KeyAttribute { name: "revision".into(), key_type: KeyType::Number }];
+            let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+            check.change_table(TableChange::CreateIndex(IndexRecord::new("by_revision".into(), schema, false))).await?;
+            check.sleep_seconds(10).await;
+            check.wait_until_archived().await?;
+            check.delay_data_reads(5);
+            check.start_restore(None, "-copy").await?;
+            // The tables exist, and have no items to load.
+            while !check.has_hidden_tables() {
+                check.simulation.sleep_for(Duration::from_millis(1)).await;
+            }
+            machines.iter().for_each(|&index| check.simulation.get_world().stop_process(index, Termination::Crash));
+            check.sleep_seconds(150).await;
+            let Response::Job(job) = check.execute_request(Request::JobStatus).await? else {
+                panic!("there is no job")
+            };
+            ensure!(job.phase.starts_with("starting again, after: group_id="), "phase={}", job.phase);
+            let error = check.wait_for_job().await.err().context("the restore has succeeded")?;
+            ensure!(error.to_string().contains("group_id="), "error={error}");
             Ok(())
         },
     );
