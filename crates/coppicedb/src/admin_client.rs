@@ -177,7 +177,7 @@ impl AdminClient {
 
     fn describe_failure(&self, status: u16, body: &str) -> anyhow::Error {
         match serde_json::from_str::<Confirmation>(body) {
-            Ok(Confirmation { message }) => StatusError { status, message }.into(),
+            Ok(Confirmation { message }) => StatusError { status, message: explain_unknown_request(message) }.into(),
             Err(_) => anyhow!("{} answered with status={status}; is it the API port of a node?", self.base_url),
         }
     }
@@ -199,4 +199,30 @@ fn load_certificates(path: &Path) -> Result<RootCerts> {
     }
     ensure!(!certificates.is_empty(), "the file has no certificate");
     Ok(certificates.into())
+}
+
+/// Adds the remedy to the error of a node that does not know an option or a command. Such a node sends only its parser's
+/// text.
+fn explain_unknown_request(message: String) -> String {
+    let cause = message.strip_prefix("the admin request is invalid: ").unwrap_or_default();
+    if !cause.starts_with("unknown field") && !cause.starts_with("unknown variant") {
+        return message;
+    }
+    format!(
+        "the node runs an earlier release, which lacks this command or one of its options; name an upgraded node with \
+         --endpoint, or upgrade this one ({cause})"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_option_that_an_earlier_release_lacks_is_explained() {
+        let message = "the admin request is invalid: unknown field `remaining_addresses`, expected `group_ids`";
+        assert!(explain_unknown_request(message.into()).contains("name an upgraded node"));
+        let message = "the admin request is invalid: missing field `node_id`";
+        assert_eq!(explain_unknown_request(message.into()), message);
+    }
 }
