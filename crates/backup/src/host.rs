@@ -1,5 +1,6 @@
 //! What this crate needs from the node that it runs in.
 
+use crate::LoadWindow;
 use bytes::Bytes;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, Location, NodeId, PeerAddress, PeerClockBounds};
 use futures_util::{Stream, TryStreamExt, future::ready};
@@ -166,6 +167,9 @@ pub trait Host {
     fn is_foreground_active(&self) -> bool {
         false
     }
+
+    /// Returns the window that all shards of the node's process share.
+    fn get_load_window(&self) -> &LoadWindow;
 
     /// Returns the id of the node.
     fn get_node_id(&self) -> NodeId;

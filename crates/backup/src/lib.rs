@@ -28,6 +28,7 @@ pub use host::{
 };
 pub use jobs::commands::JobStatus;
 pub use jobs::import::{CsvOptions, ImportFormat};
+pub use jobs::load_window::LoadWindow;
 pub use jobs::loading::NewTable;
 pub use jobs::salvage::SalvageStep;
 pub use jobs::scope::RestoreScope;

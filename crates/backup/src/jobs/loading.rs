@@ -4,7 +4,7 @@ use crate::cluster::requests::{
     call_archive, change_table, create_response_error, create_table, delete_table, fetch_current_map, list_data_groups,
     wait_for_map,
 };
-use crate::format::block::divide_into_batches;
+use crate::jobs::load_window::send_within_window;
 use crate::{BackupError, Host, Result};
 use coppicedb_model::{Item, Key, KeySchema, TableId, WriteAction, WriteKind};
 use coppicedb_protocol::{
@@ -12,12 +12,12 @@ use coppicedb_protocol::{
     TableSettings,
 };
 use futures_util::{
-    StreamExt, TryStreamExt,
+    StreamExt,
     future::{select, try_join_all},
     stream,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 /// The chunks that one task has in flight.
 const CHUNK_CONCURRENCY: usize = 4;
@@ -149,11 +149,42 @@ async fn wait_for_full_disk(host: &impl Host) -> BackupError {
     }
 }
 
-/// Returns the size of the next loads. Clients' writes wait behind a whole chunk in each connection, turn and log. See
+/// Returns the greatest size of the next load. Clients' writes wait behind a whole chunk in each connection, turn and log. See
 /// `journal/decisions/1041-bulk-work-measured.md`.
-pub(crate) fn select_chunk_bytes(host: &impl Host) -> u64 {
+fn select_chunk_bytes(host: &impl Host) -> u64 {
     let divisor = if host.is_foreground_active() { SMALL_CHUNK_DIVISOR } else { 1 };
     host.get_config().get_chunk_bytes().div_ceil(divisor) as u64
+}
+
+/// Passes `elements` to `send_chunk` in order, with up to `concurrency` chunks in flight. Each chunk gets its size when the
+/// process's window has room for it.
+pub(crate) async fn send_in_chunks<T>(
+    host: &impl Host,
+    elements: impl IntoIterator<Item = T>,
+    concurrency: usize,
+    get_size: impl Fn(&T) -> u64,
+    send_chunk: impl AsyncFn(Vec<T>) -> Result<()>,
+) -> Result<()> {
+    let elements = RefCell::new(elements.into_iter().peekable());
+    let take_chunk = |window_chunk_bytes: u64| {
+        let chunk_bytes = window_chunk_bytes.min(select_chunk_bytes(host));
+        let (mut elements, mut chunk, mut size_bytes) = (elements.borrow_mut(), Vec::new(), 0);
+        while size_bytes < chunk_bytes
+            && let Some(element) = elements.next()
+        {
+            size_bytes += get_size(&element);
+            chunk.push(element);
+        }
+        (!chunk.is_empty()).then_some((chunk, size_bytes))
+    };
+    let has_elements = || elements.borrow_mut().peek().is_some();
+    let run_sender = async |_| {
+        while has_elements() {
+            send_within_window(host, take_chunk, &send_chunk).await?;
+        }
+        Ok(())
+    };
+    try_join_all((0..concurrency).map(run_sender)).await.map(drop)
 }
 
 /// Stores `items`, which are in key order.
@@ -171,9 +202,8 @@ pub(crate) async fn load_items(host: &impl Host, items: impl IntoIterator<Item =
         }
         Ok(())
     };
-    let chunk_bytes = select_chunk_bytes(host);
-    let chunks = divide_into_batches(items, chunk_bytes, |(key, item)| (key.len() + item.as_bytes().len()) as u64);
-    stream::iter(chunks).map(load_chunk).buffer_unordered(CHUNK_CONCURRENCY).try_collect().await
+    let get_size = |(key, item): &(Key, Item)| (key.len() + item.as_bytes().len()) as u64;
+    send_in_chunks(host, items, CHUNK_CONCURRENCY, get_size, load_chunk).await
 }
 
 /// Reserves the names of all complete tables, or of none. Every group first refuses further chunks, since a delayed one

@@ -9,6 +9,7 @@ pub(crate) mod import;
 pub(crate) mod indexes;
 pub(crate) mod job;
 mod lease;
+pub(crate) mod load_window;
 pub(crate) mod loading;
 pub(crate) mod lost_jobs;
 mod manifest_v1;

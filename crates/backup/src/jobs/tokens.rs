@@ -14,7 +14,7 @@ use crate::format::block::{Block, divide_into_batches, read_blocks, sum_block_by
 use crate::format::manifest::{ChainLink, Manifest, RestorePoint, read_manifest_chain};
 use crate::jobs::histories::parse_history_id;
 use crate::jobs::job::Progress;
-use crate::jobs::loading::{select_chunk_bytes, send_load};
+use crate::jobs::loading::{send_in_chunks, send_load};
 use crate::jobs::replay::ArchivedPoint;
 use crate::jobs::selection::list_manifest_seconds;
 use crate::jobs::task::JobTask;
@@ -55,8 +55,7 @@ pub(crate) async fn load_tokens(
 ) -> Result<()> {
     let can_use_reserve = tokens.len().saturating_mul(part_count) <= MAX_RESERVE_TOKEN_COUNT;
     tokens.sort_unstable_by_key(|token| (token.position.clone(), Reverse((token.timestamp, token.expiry))));
-    let chunk_bytes = select_chunk_bytes(host);
-    for mut tokens in divide_into_batches(tokens, chunk_bytes, |token| size_of_val(token) as u64) {
+    let load_chunk = async |mut tokens: Vec<ArchivedToken>| {
         while !tokens.is_empty() {
             match send_load(host, ArchiveRequest::LoadTokens { tokens: tokens.clone(), source_time, can_use_reserve })
                 .await?
@@ -65,8 +64,9 @@ pub(crate) async fn load_tokens(
                 _ => return Err(create_response_error()),
             }
         }
-    }
-    Ok(())
+        Ok(())
+    };
+    send_in_chunks(host, tokens, 1, |token| size_of_val(token) as u64, load_chunk).await
 }
 
 /// Returns the age that a token gains between two consecutive points.

@@ -2,7 +2,9 @@
 
 use super::backend::NodeBackend;
 use coppicedb_api::{Backend, BackupState};
-use coppicedb_backup::{BackupConfig, BackupStatus, ClockReadings, Host, Location, Request, Response, Result};
+use coppicedb_backup::{
+    BackupConfig, BackupStatus, ClockReadings, Host, LoadWindow, Location, Request, Response, Result,
+};
 use coppicedb_controller::{AdminRequest, AdminResponse};
 use coppicedb_object_store::ObjectArchive;
 use coppicedb_protocol::{ClientRequest, ClientResult, ClusterMap, NodeId, PeerAddress, TableRecord};
@@ -59,6 +61,10 @@ impl Host for BackupHost<'_> {
 
     fn is_foreground_active(&self) -> bool {
         self.0.get_shared_state().budget.is_foreground_active(self.read_monotonic_clock())
+    }
+
+    fn get_load_window(&self) -> &LoadWindow {
+        &self.0.get_shared_state().load_window
     }
 
     fn get_node_id(&self) -> NodeId {

@@ -182,6 +182,7 @@ pub struct SharedState {
     pub admin_slots: AdminSlots,
     /// Its clock is the time since `started_at`.
     pub budget: Budget,
+    pub load_window: coppicedb_backup::LoadWindow,
 }
 
 impl SharedState {
@@ -213,6 +214,7 @@ impl SharedState {
             history: Mutex::default(),
             admin_slots: AdminSlots::default(),
             budget: Budget::default(),
+            load_window: Default::default(),
         }
     }
 

@@ -6,8 +6,8 @@ use std::{future::poll_fn, ops::Range, pin::pin, rc::Rc, sync::Arc, task::Poll, 
 
 use bytes::Bytes;
 use coppicedb_backup::{
-    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, Location, ObjectInfo, ObjectVersion,
-    Result, run_node,
+    Archive, ArchiveEntries, BackupConfig, BackupError, ClockReadings, Host, LoadWindow, Location, ObjectInfo,
+    ObjectVersion, Result, run_node,
 };
 use coppicedb_node::{Node, REQUEST_TIMEOUT};
 use coppicedb_protocol::{
@@ -126,6 +126,16 @@ impl Archive for MemoryArchive {
     }
 }
 
+/// A link with an unbounded queue.
+#[derive(Clone, Copy, Default)]
+pub(super) struct SlowLink {
+    pub bytes_per_second: f64,
+    pub propagation_delay: Duration,
+    /// The time at which the queue is empty.
+    pub idle_at: Duration,
+    pub max_queueing_delay: Duration,
+}
+
 #[derive(Clone)]
 pub(super) struct SimulatedHost {
     pub archive: MemoryArchive,
@@ -164,6 +174,9 @@ pub(super) struct SimulatedHost {
     pub table_updates: Rc<RefCell<Vec<Vec<TableChange>>>>,
     /// The location that a node has opened last.
     pub last_location: Rc<RefCell<Location>>,
+    /// If set, all chunks of jobs queue for one link.
+    pub slow_link: Rc<Cell<Option<SlowLink>>>,
+    load_window: Rc<LoadWindow>,
     /// The shard, and the id of its process.
     instance: (Endpoint, u64),
 }
@@ -199,6 +212,8 @@ impl SimulatedHost {
             refuses_pauses: Rc::default(),
             table_updates: Rc::default(),
             last_location: Rc::default(),
+            slow_link: Rc::default(),
+            load_window: Rc::default(),
             instance: Default::default(),
         }
     }
@@ -224,7 +239,8 @@ impl SimulatedHost {
     /// Returns the host of a random running node, if there is one.
     pub fn choose_node(&self) -> Option<Self> {
         let instances = self.list_instances();
-        Some(Self { instance: self.archive.simulation.fork_rng().choice(instances)?, ..self.clone() })
+        let instance = self.archive.simulation.fork_rng().choice(instances)?;
+        Some(Self { instance, load_window: Rc::default(), ..self.clone() })
     }
 
     /// Polls `future` only while the process runs, and returns `None` if it has stopped.
@@ -246,7 +262,7 @@ impl SimulatedHost {
             tasks.retain(|instance, _| instances.contains(instance));
             for instance in instances {
                 tasks.entry(instance).or_insert_with(|| {
-                    let host = Self { instance, ..self.clone() };
+                    let host = Self { instance, load_window: Rc::default(), ..self.clone() };
                     simulation.spawn_task(async move { host.run_in_process(run_node(&host)).await })
                 });
             }
@@ -260,6 +276,10 @@ impl Host for SimulatedHost {
 
     fn get_config(&self) -> BackupConfig {
         self.config
+    }
+
+    fn get_load_window(&self) -> &LoadWindow {
+        &self.load_window
     }
 
     fn get_node_id(&self) -> NodeId {
@@ -306,6 +326,17 @@ impl Host for SimulatedHost {
             && matches!(**call, ArchiveRequest::Ping)
         {
             simulation.sleep_for(delay).await;
+        }
+        if let Some(mut link) = self.slow_link.get()
+            && let ClientRequest::Job(job) = &request
+            && let JobRequest::Call { group_id: None, request: call } = &**job
+        {
+            let now = simulation.get_time();
+            link.max_queueing_delay = link.max_queueing_delay.max(link.idle_at.saturating_sub(now));
+            let seconds = coppicedb_protocol::get_encoded_bytes(call) as f64 / link.bytes_per_second;
+            link.idle_at = link.idle_at.max(now) + Duration::from_secs_f64(seconds);
+            self.slow_link.set(Some(link));
+            simulation.sleep_until(link.idle_at + link.propagation_delay).await;
         }
         if self.refuses_pauses.get()
             && let ClientRequest::Job(job) = &request

@@ -13,6 +13,7 @@ use crate::cluster::state::open_state_table;
 use crate::format::block::divide_into_batches;
 use crate::jobs::dynamodb_format::{Export, ExportKind, Summary, read_export};
 use crate::jobs::job::{JobKind, Progress};
+use crate::jobs::load_window::send_within_window;
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::{
     Condition, ExpressionBinder, ExpressionNames, ExpressionValues, Item, Key, KeySchema, TableId, WriteAction,
@@ -172,9 +173,13 @@ impl Fence {
             item.as_ref().map_or(0, |item| item.as_bytes().len() as u64).max(min_bytes)
         };
         let batches = divide_into_batches(changes, MAX_TRANSACTION_BYTES, measure_change).into_iter().enumerate();
-        let commits = stream::iter(batches)
-            .map(|(index, batch)| self.commit_batch(host, key_schema, index % FENCES_PER_TASK, batch));
-        commits.buffered(FENCES_PER_TASK).try_collect().await
+        let send_batch = async |(index, batch): (usize, Vec<_>)| {
+            let size_bytes = batch.iter().map(measure_change).sum();
+            let mut chunk = Some((batch, size_bytes));
+            let commit_batch = async |batch| self.commit_batch(host, key_schema, index % FENCES_PER_TASK, batch).await;
+            send_within_window(host, |_| chunk.take(), commit_batch).await
+        };
+        stream::iter(batches).map(send_batch).buffered(FENCES_PER_TASK).try_collect().await
     }
 
     /// A put is refused if its item has an invalid index key. An update can keep one from before the index existed, so each

@@ -10,7 +10,7 @@ impl BackupCheck {
     }
 
     /// Starts an import of the CSV file `file_name` into the table `players`.
-    async fn start_file_import(&self, file_name: &str) -> Result<()> {
+    pub(super) async fn start_file_import(&self, file_name: &str) -> Result<()> {
         let csv = Some(CsvOptions { delimiter: b',', header: None });
         let format = ImportFormat::Files { file_name: Some(file_name.into()), csv };
         let key_schema = crate::workloads::build_schema();

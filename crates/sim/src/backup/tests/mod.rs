@@ -15,6 +15,7 @@ mod partial_restores;
 mod points;
 mod retention;
 mod salvage;
+mod slow_links;
 mod stale_exports;
 mod tokens;
 mod unavailable_groups;

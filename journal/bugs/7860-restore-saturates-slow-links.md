@@ -1,0 +1,25 @@
+# A restore over slow links took the leaders of all groups
+
+**Found by** the independent test of the operator's tools. Release 0.2.0 has it too.
+
+**Symptom.** On three nodes with links of 100 Mbit/s, a restore of 250 MB sent 3.5 to 5 GB, caused 83 to 199 elections, and failed 16% to 42% of the writes to another table.
+
+**Cause.** Each group ran a task with four chunks of 256 KB in flight, whatever the links carried. Heartbeats queued behind them, and each timeout sent its chunk again.
+
+**Fix.** The chunks of restores, imports, salvages and tokens share one window for each process (`jobs/load_window.rs`). It starts at 32 KB, grows while a chunk waits in queues for under 100 ms, and halves otherwise.
+The wait is the latency less twice the least one, so distance is not taken for congestion. A chunk gets its size when it starts, and keeps its share through all its tries, so a failure brings no new chunk.
+The transactions of an incremental import count in the window, but keep their size of 256 KB.
+
+| Links, threads, data | Before, as the test reported it | After, one run each |
+| --- | --- | --- |
+| 100 Mbit/s, 8, 250 MB | 83 s or unfinished, 40 to 63 failed writes | 18 s, 742 MB sent, 2 elections, no failed write |
+| 20 Mbit/s, 1, 40 MB | Unfinished after 100 s (0.2.0), 766 MB sent | 26 s, 135 MB sent, 4 elections, no failed write |
+| 5 Mbit/s, 2, 10 MB | Groups unavailable until the limit was lifted (20 MB) | 49 s, 47 MB sent, 7 elections, no failed write |
+| 300 Mbit/s with 12 s at 30 Mbit/s, 8, 250 MB | Failed writes, 84 elections (16 threads) | 19 s, 5 elections, no failed write, the slowest took 3.5 s |
+| 10 Gbit/s, 8, 250 MB | 2 to 3 s | 3 s |
+
+The causes of the remaining elections were not examined.
+
+**Tests.** `test_import_fills_a_slow_link_and_keeps_its_queue_short` and `test_import_does_not_take_a_long_round_trip_for_congestion`.
+
+**What remains.** No command cancels a job. The window does not cover the reads of a backup.
