@@ -24,7 +24,7 @@ const OBSERVED_ROUND_COUNT: u32 = 4;
 const REMEDY: &str =
     "on a copy of a cluster run `coppice backup stop`, and on the original repeat `coppice backup start`";
 
-fn format_cluster_name(host: &impl Host) -> String {
+pub(crate) fn format_cluster_name(host: &impl Host) -> String {
     format!("{:016x}", host.get_map().cluster_id)
 }
 

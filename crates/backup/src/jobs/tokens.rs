@@ -169,7 +169,14 @@ impl ArchivedPoint {
     pub(crate) async fn measure_token_age(&self, host: &impl Host) -> Result<Duration> {
         let Some(backup) = load_backup(host).await? else { return Ok(Duration::ZERO) };
         let histories = OwnHistories::load(host, &backup).await?;
-        if !histories.has_point(parse_history_id(&self.manifest_name), self.point.timestamp) {
+        let history_name = parse_history_id(&self.manifest_name);
+        if histories.has_unlisted_point(host, history_name, self.point.timestamp) {
+            // Nothing shows whether the cluster has kept the tokens, or whether it served while no backup ran.
+            let unix_seconds = host.fetch_agreed_unix_seconds().await.unwrap_or_default();
+            let age = Duration::from_secs(unix_seconds.saturating_sub(self.point.unix_seconds));
+            return Ok(age.saturating_sub(MAX_TOKEN_RECORD_DELAY));
+        }
+        if !histories.has_point(history_name, self.point.timestamp) {
             return Ok(Duration::ZERO);
         }
         if self.has_cluster_kept_tokens(host, &backup).await? {

@@ -394,6 +394,26 @@ fn test_restore_of_one_table_revives_no_token_of_an_earlier_history_of_its_clust
     });
 }
 
+/// Release 0.2.0 does not record the history that a new backup replaces.
+#[test]
+fn test_restore_of_one_table_loads_only_the_unexpired_tokens_of_an_unrecorded_history() {
+    for (has_expired, expected_keys) in [(true, &[1, 11][..]), (false, &[1])] {
+        run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async move |check| {
+            let traded_at = check.lose_archived_trade().await?;
+            check.delete_table(TABLE_NAME).await?;
+            if has_expired {
+                check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+            }
+            check.forget_backup().await?;
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.wait_until_archived().await?;
+            check.restore_one_table(traded_at).await?;
+            check.send_trade(1, 11).await?;
+            check.check_items(TABLE_NAME, expected_keys).await
+        });
+    }
+}
+
 impl BackupCheck {
     /// Commits a trade with the token 1, archives it, and loses it in a recovery. Returns a second that has it.
     async fn lose_archived_trade(&self) -> Result<u64> {
