@@ -10,4 +10,6 @@
 
 **Tests.** `test_error_text_cannot_control_a_terminal` and `test_audit_log_names_the_key_of_each_change_despite_a_flood_of_denials`.
 
-**What remains.** Seen once, and not reproduced since: an object store's error body, which can repeat a session token, is logged as it is, and so is a password in `--s3-endpoint`.
+**Secrets in an object store's errors.** An error document can repeat the session token, also in hexadecimal, and the library prints the endpoint with its password.
+An error now keeps only the document's code, message and request id, and has neither the user information of a URL nor the location's token (`test_error_has_neither_the_session_token_nor_the_password_of_the_endpoint`).
+A token from the node's own credentials is not searched for, so it would still appear if a server put it into the message, or into a body that is not XML.

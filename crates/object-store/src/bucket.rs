@@ -196,6 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn test_error_has_neither_the_session_token_nor_the_password_of_the_endpoint() {
+        use coppicedb_backup::{Archive, Location};
+        let document = "<?xml version=\"1.0\"?><Error><Code>ExpiredToken</Code><Message>It has expired.</Message>\
+            <Token-0>hidden-token</Token-0><CanonicalRequestBytes>68 69 64</CanonicalRequestBytes></Error>";
+        for (body, expected_text) in [(document, "ExpiredToken"), ("bad header: hidden-token", "bad header")] {
+            let (url, _requests) = start_server(move |_| format!("400 Bad Request\r\n\r\n{body}"));
+            let access = create_access(url.replace("://", "://user:hidden-password@"));
+            let s3_access = Some(Box::new(S3Access { session_token: Some("hidden-token".into()), ..access }));
+            let archive = crate::ObjectArchive::open(&Location { url: "s3://bucket".into(), s3_access }).unwrap();
+            let error = RUNTIME.block_on(archive.put_object("object", "content".into())).unwrap_err().to_string();
+            assert!(error.contains(expected_text), "error={error}");
+            assert!(!error.contains("hidden") && !error.contains("68 69"), "error={error}");
+        }
+    }
+
+    #[test]
     fn test_node_credentials_are_fetched_and_renewed() {
         let mut key_count = 0;
         let (credentials_url, _) = start_server(move |_| {

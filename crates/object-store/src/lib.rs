@@ -3,6 +3,7 @@
 mod bucket;
 mod clock_correction;
 mod listing;
+mod redaction;
 mod server_clock;
 
 use bucket::{has_valid_address, open_bucket};
@@ -14,6 +15,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
+use redaction::redact_error;
 use server_clock::ServerClock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Mutex};
@@ -100,7 +102,7 @@ impl ObjectArchive {
             (Some(("s3", _)), _) => return Err(create_error("the bucket, region, endpoint or access key is invalid")),
             _ => return Err(create_error("expected file:///ABSOLUTE/PATH or s3://BUCKET/PREFIX")),
         };
-        let (store, listing_root) = store.map_err(|error| create_error(&error.to_string()))?;
+        let (store, listing_root) = store.map_err(|error| create_error(&redact_error(&error, location)))?;
         let client = Self {
             location: location.clone(),
             store,
@@ -136,13 +138,14 @@ impl ObjectArchive {
         let Ok(result) = result.expect("a panic ends the process") else {
             return Err(BackupError::Transient(format!("{url}: no answer within timeout={timeout:?}")));
         };
+        let describe_error = |error: &Error| format!("{url}: {}", redact_error(error, &self.location));
         result.map_err(|error| match error {
             Error::NotFound { .. } => BackupError::Permanent(format!("the object {url}, or its bucket, is missing")),
             Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => {
-                BackupError::Permanent(format!("{url}: {error}"))
+                BackupError::Permanent(describe_error(&error))
             }
-            _ if is_access_denied(&error) => BackupError::Permanent(format!("{url}: {error}")),
-            _ => BackupError::Transient(format!("{url}: {error}")),
+            _ if is_access_denied(&error) => BackupError::Permanent(describe_error(&error)),
+            _ => BackupError::Transient(describe_error(&error)),
         })
     }
 }
