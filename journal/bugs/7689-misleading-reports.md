@@ -9,7 +9,8 @@
 
 [Another entry](7716-restore-names-expired-times.md) has the range of a refused restore.
 
-**Open: the repair of a lost zone.** `status` says to add a node in another zone. Once two were added, that line disappeared, and 45 s later all 13 groups were still under-replicated without a stated reason.
-The repair waits for the zone-outage timeout of 30 minutes, which no report names. The operations guide now says so, and that `remove-node` starts it. `test_status_explains_a_repair_that_waits_for_the_zone_outage_timeout` is expected to fail.
+**The repair of a lost zone.** `status` said to add a node in another zone. Once two were added, that line disappeared, and 45 s later all 13 groups were still under-replicated without a stated reason.
+The repair waits for the zone-outage timeout of 30 minutes. `status` now says so, and that `remove-node` starts it (`test_status_explains_a_repair_that_waits_for_the_zone_outage_timeout`).
+The entry of `blocked_moves` has a new field and no new cause, which the commands of release 0.2.0 would not parse.
 
 **The `export` of release 0.1.0** polls the slot of restores, so it exits with 1 against an upgraded cluster, although its export completes. A released program cannot be changed, so the remedy is an upgrade step: replace the binary wherever commands run.

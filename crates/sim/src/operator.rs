@@ -190,7 +190,7 @@ impl Simulation {
                     .nodes
                     .iter()
                     .any(|other| other.up && !other.is_gateway_only && other.machine == node.machine);
-                if !status.blocked_moves.is_empty() && !has_successor {
+                if status.blocked_moves.iter().any(|blocked| !blocked.waits_for_timeout) && !has_successor {
                     self.count_branch("repair waited for a removal");
                     self.remove_node(node.id).await;
                 }

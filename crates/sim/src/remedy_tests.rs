@@ -33,7 +33,8 @@ async fn apply_remedies(simulation: &Simulation, status: &ClusterStatus, rng: &m
     let lost_ids = simulation.get_world().lost_node_ids.clone();
     let awaited_ids: BTreeSet<_> = status.groups.iter().flat_map(|group| group.waiting_for.clone()).collect();
     let blocking_nodes = status.nodes.iter().filter(|node| node.state != NodeState::Removed);
-    let blocking_ids = blocking_nodes.map(|node| node.id).filter(|_| !status.blocked_moves.is_empty());
+    let needs_remedy = status.blocked_moves.iter().any(|blocked| !blocked.waits_for_timeout);
+    let blocking_ids = blocking_nodes.map(|node| node.id).filter(|_| needs_remedy);
     for node_id in awaited_ids.iter().copied().chain(blocking_ids).filter(|id| lost_ids.contains(id)) {
         // The operator does not know at once that a machine is lost.
         if rng.u8(..4) == 0 {

@@ -1,6 +1,7 @@
-//! Explains the repairs and drains that wait for a node in another failure domain, or for disk space.
+//! Explains the repairs and drains that wait for a node in another failure domain, for disk space, or for a timeout.
 
 use crate::failure_domains::{DomainLevel, FailureDomains};
+use crate::planner::list_zone_outage_nodes;
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord, NodeState};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,10 @@ pub struct BlockedMove {
     pub cause: BlockCause,
     /// The widest kind of domain that the cluster lacks, or in which it lacks space.
     pub level: DomainLevel,
+    /// A node can take the replicas once the zone-outage timeout has expired. The commands of release 0.2.0 would not
+    /// parse another `cause`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub waits_for_timeout: bool,
     /// The nodes that keep the replicas meanwhile. It is empty for groups that have lost a member altogether.
     pub node_ids: Vec<NodeId>,
     pub group_ids: Vec<GroupId>,
@@ -71,6 +76,15 @@ fn format_space_message(kind: MoveKind, level: DomainLevel, node_ids: &[NodeId],
         "The {subject} of {} waits, because no node that may take the replicas of {group_count} of its groups has the \
          disk space. Add a node or enlarge a volume{location}{alternative}.",
         format_nodes(node_ids)
+    )
+}
+
+fn format_timeout_message(map: &ClusterMap, node_ids: &[NodeId]) -> String {
+    format!(
+        "The repair of {} starts only {} s after the failure, because an outage of a zone is expected to end (see \
+         --zone-outage-timeout). To start it now, run `coppice admin remove-node` for each node that is lost.",
+        format_nodes(node_ids),
+        map.absence_timeouts.zone_outage.as_secs()
     )
 }
 
@@ -123,10 +137,11 @@ pub(super) fn list_blocked_moves(
     is_refusing_copies: impl Fn(NodeId) -> bool,
 ) -> Vec<BlockedMove> {
     let mut blocked: BTreeMap<_, (BTreeSet<NodeId>, BTreeSet<GroupId>)> = BTreeMap::new();
+    let outage_ids = BTreeSet::from_iter(list_zone_outage_nodes(map, |_| true));
     for group in map.groups.values() {
-        let mut add_move = |old_node: Option<&NodeRecord>, cause, level| {
+        let mut add_move = |old_node: Option<&NodeRecord>, cause, level, waits_for_timeout| {
             let kind = old_node.map_or(MoveKind::Repair, MoveKind::from_old_node);
-            let (node_ids, group_ids) = blocked.entry((kind, cause, level)).or_default();
+            let (node_ids, group_ids) = blocked.entry((kind, cause, level, waits_for_timeout)).or_default();
             node_ids.extend(old_node.map(|node| node.process_id));
             group_ids.insert(group.id);
         };
@@ -141,10 +156,15 @@ pub(super) fn list_blocked_moves(
             let mut destinations = domains.iterate_destinations(&group.target_members, old_member);
             let (cause, level) = match constraints.iter().find(|constraint| !constraint.is_satisfiable) {
                 Some(constraint) => (BlockCause::FailureDomain, constraint.level),
-                None if destinations.any(|node| has_space(group.id, node)) => continue,
+                None if destinations.any(|node| has_space(group.id, node)) => {
+                    if old_member.is_some_and(|node_id| outage_ids.contains(&node_id)) {
+                        add_move(old_node, BlockCause::FailureDomain, DomainLevel::Zone, true);
+                    }
+                    continue;
+                }
                 None => (BlockCause::DiskSpace, constraints[0].level),
             };
-            add_move(old_node, cause, level);
+            add_move(old_node, cause, level, false);
         }
         if group.target_members.iter().any(|&node_id| !group.members.contains(&node_id) && is_refusing_copies(node_id))
         {
@@ -153,17 +173,19 @@ pub(super) fn list_blocked_moves(
                 old_member.and_then(|node_id| map.nodes.get(node_id)),
                 BlockCause::DiskSpace,
                 DomainLevel::Process,
+                false,
             );
         }
     }
-    let build_move = |((kind, cause, level), (node_ids, group_ids))| {
+    let build_move = |((kind, cause, level, waits_for_timeout), (node_ids, group_ids))| {
         let node_ids = Vec::from_iter(node_ids);
         let group_ids = Vec::from_iter(group_ids);
         let message = match cause {
+            _ if waits_for_timeout => format_timeout_message(map, &node_ids),
             BlockCause::FailureDomain => format_domain_message(kind, level, &node_ids),
             BlockCause::DiskSpace => format_space_message(kind, level, &node_ids, group_ids.len()),
         };
-        BlockedMove { kind, cause, level, node_ids, group_ids, message }
+        BlockedMove { kind, cause, level, waits_for_timeout, node_ids, group_ids, message }
     };
     blocked.into_iter().map(build_move).collect()
 }

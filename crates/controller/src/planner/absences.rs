@@ -35,7 +35,7 @@ fn is_down(map: &ClusterMap, node_id: NodeId) -> bool {
 
 /// Returns the down nodes of the zones that have an outage of nodes for which `is_counted` holds. A down node without a
 /// replica does not count, because its repair is complete.
-fn list_zone_outage_nodes(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+pub(crate) fn list_zone_outage_nodes(map: &ClusterMap, is_counted: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
     if map.nodes.values().filter(|node| node.state == NodeState::Down).count() < MIN_DOWN_MACHINE_COUNT {
         return Vec::new();
     }

@@ -17,6 +17,7 @@ mod successors;
 mod volumes;
 
 pub use absences::Absences;
+pub(crate) use absences::list_zone_outage_nodes;
 pub use load::LoadBalancer;
 pub use placement::{PlacementMove, plan_placement};
 pub(crate) use volumes::Volumes;

@@ -149,7 +149,6 @@ fn test_replicas_of_a_lost_zone_are_rebuilt_without_an_operator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 689")]
 fn test_status_explains_a_repair_that_waits_for_the_zone_outage_timeout() {
     let mut cluster = Cluster::start(1, 6);
     (0..6).for_each(|index| set_zone(&mut cluster, index, index % 3));
@@ -166,6 +165,13 @@ fn test_status_explains_a_repair_that_waits_for_the_zone_outage_timeout() {
     cluster.run_for(60 * SECOND);
     let status = get_status(&mut cluster, 0);
     assert_eq!(status.nodes.len(), 8);
-    let is_repaired = status.groups.iter().all(|group| group.health == GroupHealth::Healthy);
-    assert!(is_repaired || !status.blocked_moves.is_empty(), "known issue 689");
+    let [blocked] = &status.blocked_moves[..] else { panic!("blocked_moves={:?}", status.blocked_moves) };
+    assert!(blocked.message.contains("1800 s") && blocked.message.contains("remove-node"), "blocked={blocked:?}");
+    for &node_id in &blocked.node_ids {
+        cluster.run_admin(0, AdminRequest::RemoveNode { node_id }).unwrap();
+    }
+    cluster.run_for(60 * SECOND);
+    let status = get_status(&mut cluster, 0);
+    assert!(status.groups.iter().all(|group| group.health == GroupHealth::Healthy), "groups={:?}", status.groups);
+    assert_eq!(status.blocked_moves, []);
 }
