@@ -3,6 +3,7 @@
 use super::backend::NodeBackend;
 use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
+use super::handshake_queue::HandshakeQueue;
 use super::shared::SharedState;
 use super::tls_records::RecordSocket;
 use super::unauthenticated::{
@@ -19,7 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, MissedTickBehavior};
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, server::TlsStream};
 
 const MAX_CONNECTION_COUNT: u64 = 65_536;
 /// Requests are dated by polls of the event loop, so one poll must report every ready socket, of clients and of peers.
@@ -106,12 +107,13 @@ impl ApiThread {
             background_tasks
                 .spawn_local(async move { coppicedb_backup::run_node(&BackupHost(server.get_backend())).await });
         }
+        let tls_acceptor = self.tls_acceptor.map(|acceptor| (acceptor, HandshakeQueue::spawn_task()));
         spawn_local(async move {
             while let Some(ClientConnection { stream, shard_index, permit, tickets, release_sender }) =
                 self.connections.recv().await
             {
                 let server = Rc::clone(&server);
-                let tls_acceptor = self.tls_acceptor.clone();
+                let tls_acceptor = tls_acceptor.clone();
                 let stream = Box::new(stream);
                 spawn_local(box_with_preload(async move {
                     let result = serve_until_eviction(tickets, pin!(serve_stream(&server, stream, tls_acceptor))).await;
@@ -143,7 +145,7 @@ impl ApiThread {
 async fn serve_stream(
     server: &Server<NodeBackend>,
     stream: Box<ClientStream>,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls_acceptor: Option<(TlsAcceptor, HandshakeQueue)>,
 ) -> io::Result<Option<ClientStream>> {
     let is_new = matches!(*stream, ClientStream::Accepted(..));
     // The future and both streams are boxed, because every poll of the connection loads the whole enclosing future.
@@ -161,7 +163,7 @@ async fn serve_stream(
 async fn prepare_stream(
     server: &Server<NodeBackend>,
     stream: ClientStream,
-    tls_acceptor: Option<TlsAcceptor>,
+    tls_acceptor: Option<(TlsAcceptor, HandshakeQueue)>,
 ) -> io::Result<Option<PreparedStream<'_>>> {
     let date_plain_stream = |socket, clock| PreparedStream::Plain(DatedStream::new(socket, clock, |_| false));
     let date_tls_stream = |stream: Box<TlsStream<RecordSocket>>, clock| {
@@ -184,9 +186,13 @@ async fn prepare_stream(
                 result = wait_for_input => result?,
                 () = server.wait_for_shutdown() => return Ok(None),
             }
-            let Some(acceptor) = tls_acceptor else { return Ok(Some(date_plain_stream(socket, clock))) };
+            let Some((acceptor, queue)) = tls_acceptor else { return Ok(Some(date_plain_stream(socket, clock))) };
+            let hello = Box::pin(LazyConfigAcceptor::new(Default::default(), RecordSocket::new(socket)));
+            let hello = tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, clock.wait_for_input(hello)).await??;
+            // This computes the server's messages, and the first poll of its result sends them.
+            let handshake = queue.run_computation(move || Box::pin(hello.into_stream(acceptor.config().clone()))).await;
             clock.record_output();
-            let handshake = clock.wait_for_input(Box::pin(acceptor.accept(RecordSocket::new(socket))));
+            let handshake = clock.wait_for_input(handshake);
             let stream = Box::new(tokio::time::timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??);
             date_tls_stream(stream, clock)
         }

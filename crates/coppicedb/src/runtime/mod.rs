@@ -23,6 +23,7 @@ mod console;
 mod core_loop;
 mod data_directory;
 pub mod feeds;
+mod handshake_queue;
 mod history;
 mod huge_pages;
 mod index_metrics;
