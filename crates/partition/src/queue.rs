@@ -85,6 +85,8 @@ struct ItemQueue {
     ranked: BTreeSet<(AttemptId, RequestId)>,
     eager: Vec<RequestId>,
     read_locks: SmallVec<[ReadLock; 1]>,
+    /// Until then, the item's deletion for time to live ranks first.
+    expiry_deadline: Option<MonotonicTime>,
 }
 
 #[derive(Default)]
@@ -95,6 +97,7 @@ pub(crate) struct Queues {
     /// At or before the deadline of every waiter that `timeouts` lacks.
     min_unsorted_deadline: Option<MonotonicTime>,
     prepares: BTreeSet<(AttemptId, RequestId)>,
+    /// Also the deadlines of [`Self::start_expiry_wait`].
     read_lock_expiries: BTreeSet<(MonotonicTime, Key)>,
     /// Items whose waiters must be tried again.
     changed_keys: Vec<Key>,
@@ -212,7 +215,7 @@ impl Queues {
     fn update_queue(&mut self, key: &Key, update: impl FnOnce(&mut ItemQueue)) {
         let Some(queue) = self.items.get_mut(key) else { return };
         update(queue);
-        if queue.ranked.is_empty() && queue.read_locks.is_empty() {
+        if queue.ranked.is_empty() && queue.read_locks.is_empty() && queue.expiry_deadline.is_none() {
             self.items.remove(key);
         } else if self.changed_keys.last() != Some(key) {
             self.changed_keys.push(key.clone());
@@ -249,7 +252,19 @@ impl Queues {
     }
 
     pub(crate) fn has_earlier_waiter(&self, key: &[u8], priority: AttemptId, request_id: RequestId) -> bool {
-        self.items.get(key).and_then(|queue| queue.ranked.first()).is_some_and(|first| *first < (priority, request_id))
+        self.items.get(key).is_some_and(|queue| {
+            queue.expiry_deadline.is_some() || queue.ranked.first().is_some_and(|first| *first < (priority, request_id))
+        })
+    }
+
+    /// Keeps new transactions from `key` until `deadline`, as a plain write that waits for it does.
+    pub(crate) fn start_expiry_wait(&mut self, key: &Key, deadline: MonotonicTime) {
+        self.read_lock_expiries.insert((deadline, key.clone()));
+        self.items.entry(key.clone()).or_default().expiry_deadline = Some(deadline);
+    }
+
+    pub(crate) fn end_expiry_wait(&mut self, key: &Key) {
+        self.update_queue(key, |queue| queue.expiry_deadline = None);
     }
 
     pub(crate) fn list_prepares(&self, attempt: AttemptId) -> Vec<RequestId> {
@@ -324,7 +339,10 @@ impl Queues {
         while self.read_lock_expiries.first().is_some_and(|entry| entry.0 <= now)
             && let Some((_, key)) = self.read_lock_expiries.pop_first()
         {
-            self.update_queue(&key, |queue| queue.read_locks.retain(|lock| lock.expires_at > now));
+            self.update_queue(&key, |queue| {
+                queue.read_locks.retain(|lock| lock.expires_at > now);
+                queue.expiry_deadline.take_if(|deadline| *deadline <= now);
+            });
         }
     }
 

@@ -178,6 +178,15 @@ impl Scheduler {
         self.create_writer(group).try_expire_item(context, key, item)
     }
 
+    /// See [`Queues::start_expiry_wait`].
+    pub(crate) fn start_expiry_wait(&mut self, key: &Key, deadline: MonotonicTime) {
+        self.queues.start_expiry_wait(key, deadline);
+    }
+
+    pub(crate) fn end_expiry_wait(&mut self, key: &Key) {
+        self.queues.end_expiry_wait(key);
+    }
+
     fn try_operation(
         &mut self,
         context: &mut LeaderContext<'_>,

@@ -304,7 +304,6 @@ fn test_expiry_waits_for_the_backlog_of_an_index() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 704")]
 fn test_expired_item_is_deleted_although_checks_of_it_overlap() {
     let mut cluster = create_cluster([EXPIRED]);
     let key = create_player_key(0);
@@ -317,11 +316,10 @@ fn test_expired_item_is_deleted_although_checks_of_it_overlap() {
         cluster.submit_prepare(attempt, check.clone());
         cluster.release_key(std::mem::replace(&mut holder, attempt), &key);
     }
-    assert_eq!(count_items(&mut cluster), 0, "known issue 704");
+    assert_eq!(count_items(&mut cluster), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue 674")]
 fn test_small_table_expires_while_a_large_one_is_scanned() {
     let mut cluster = create_cluster([]);
     let padding = "x".repeat(100_000);
@@ -339,6 +337,6 @@ fn test_small_table_expires_while_a_large_one_is_scanned() {
     for _ in 0..2 {
         cluster.write_item(create_put(&key, EXPIRED));
         run_expiry(&mut cluster, NOW, 11);
-        assert_eq!(cluster.read_item(&key), None, "known issue 674");
+        assert_eq!(cluster.read_item(&key), None);
     }
 }
