@@ -9,7 +9,13 @@ impl BackupCheck {
     /// Returns a write that restores the current value of the state `name`.
     pub(super) async fn copy_state(&self, name: &str) -> Result<ItemWrite> {
         let key = build_key(self.get_table_id(JOB_TABLE_NAME).await?, name.as_bytes(), &[]);
-        let item = self.simulation.read_items([key.clone()]).await.context("the read failed")?.remove(0);
+        // Each read goes to a random machine, which can be down.
+        let item = loop {
+            match self.simulation.read_items([key.clone()]).await {
+                Some(mut items) => break items.remove(0),
+                None => self.simulation.sleep_for(POLL_INTERVAL).await,
+            }
+        };
         let action = WriteAction { kind: item.map_or(WriteKind::Delete, WriteKind::Put), condition: None };
         Ok(ItemWrite { key, action, returned_items: ReturnedItems::default() })
     }
