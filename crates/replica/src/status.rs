@@ -49,7 +49,7 @@ pub struct GroupStatus {
     /// The replica leads, and has logged a configuration that it has yet to apply.
     #[serde(skip)]
     pub has_pending_configuration: bool,
-    /// The nodes whose reports a rejoining replica waits for, or whose log it then needs before it can elect a leader or lift its fences.
+    /// The nodes whose reports a rejoining replica waits for, or whose log it then needs before it can elect a leader.
     pub awaited_nodes: Vec<NodeId>,
 }
 

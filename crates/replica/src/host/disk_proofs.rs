@@ -162,6 +162,13 @@ impl ReplicaHost {
         }
     }
 
+    /// Returns whether this process has lifted a fence of the current member of `group_id` on `node_id`.
+    pub fn has_lifted_fence(&self, group_id: GroupId, node_id: NodeId) -> bool {
+        let replica = self.replicas.get_replica(group_id);
+        let member_id = replica.and_then(|replica| replica.core.get_configuration().find_member(node_id));
+        member_id.is_some_and(|id| self.context.lifted_fences.contains(&(group_id, id)))
+    }
+
     /// Asks the fenced members for their logs, and lifts the fences that are needless.
     pub(super) fn check_fences(&mut self) {
         let group_ids: BTreeSet<_> = self.context.fenced_replicas.iter().map(|&(group_id, _)| group_id).collect();

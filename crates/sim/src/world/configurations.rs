@@ -1,21 +1,29 @@
 //! Checks each change of a group's voters against the hosts and zones of their nodes.
 //!
 //! Invariants: a data group that keeps a quorum after the loss of any one host, or of any one zone, still does after the
-//! change. A voter that was removed or did not answer before the change counts as lost already. No change in any group
+//! change. A voter that was removed or did not answer before the change counts as lost already. So does one that was fenced
+//! beside a member whose release never lifts a fence, since it must be replaced. No change in any group
 //! makes one process, host or zone a quorum that was none before, unless that domain has a majority of the placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use coppicedb_node::Node;
 use coppicedb_protocol::{ClusterMap, GroupId, NodeId, NodeRecord};
 use coppicedb_replica::GroupStatus;
 
+/// The latest format version of the release that never lifts a fence.
+const PERMANENT_FENCE_FORMAT_VERSION: u32 = 9;
+
 #[derive(Default)]
-pub(super) struct ConfigurationMonitor(BTreeMap<GroupId, GroupHistory>);
+pub(super) struct ConfigurationMonitor {
+    groups: BTreeMap<GroupId, GroupHistory>,
+    /// The nodes that have run that release. A leader learns of an upgrade only with the next frame.
+    old_release_nodes: BTreeSet<NodeId>,
+}
 
 struct GroupHistory {
-    /// The latest status of the latest leader. Its `live_voters` exclude the removed nodes.
+    /// The latest status of the latest leader. Its `live_voters` exclude the removed and the permanently fenced nodes.
     status: GroupStatus,
     /// The placements that the leader has had since it got the voters of `status`.
     placements: Vec<Vec<NodeId>>,
@@ -88,15 +96,25 @@ impl ConfigurationMonitor {
     /// Checks the controller and the active data groups, if `node` leads them, after one of its turns.
     pub fn check_node(&mut self, node: &Node) -> Result<()> {
         let (map, host) = (node.get_map(), node.get_replica_host());
+        if host.get_storage().get_format_versions().latest <= PERMANENT_FENCE_FORMAT_VERSION {
+            self.old_release_nodes.insert(node.get_node_id());
+        }
         let controller_id = Some(GroupId::CONTROLLER).filter(|&id| host.is_leader(id));
         for group_id in node.iterate_partition_leaders().map(|(group_id, ..)| group_id).chain(controller_id) {
             // Until it is active a group has no data, and the controller may abandon it and place it anew.
             let Some(group) = map.groups.get(&group_id).filter(|group| group.is_active) else { continue };
             let Some(mut status) = host.get_status(group_id) else { continue };
-            status.live_voters.retain(|&node_id| !map.is_node_removed(node_id));
-            let Some(history) = self.0.get_mut(&group_id).filter(|history| status.term <= history.status.term) else {
+            let is_fenced_permanently = |node_id| {
+                let mut members = status.voters.iter().chain(&status.learners);
+                host.has_lifted_fence(group_id, node_id)
+                    && members
+                        .any(|id| ![node_id, node.get_node_id()].contains(id) && self.old_release_nodes.contains(id))
+            };
+            status.live_voters.retain(|&node_id| !map.is_node_removed(node_id) && !is_fenced_permanently(node_id));
+            let Some(history) = self.groups.get_mut(&group_id).filter(|history| status.term <= history.status.term)
+            else {
                 // Under a new leader, several changes can lie between two statuses.
-                self.0.insert(group_id, GroupHistory { status, placements: vec![group.target_members.clone()] });
+                self.groups.insert(group_id, GroupHistory { status, placements: vec![group.target_members.clone()] });
                 continue;
             };
             if status.term < history.status.term {
