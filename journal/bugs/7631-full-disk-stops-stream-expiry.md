@@ -54,7 +54,7 @@ These options were rejected at first:
 | A parent generation has no undelivered record. | Its child expires only after it. |
 
 A refusal is `DiskFull`, which the router does not retry, since the call would keep its part of the owner's window from older records. The queue then starts again at its oldest record for that owner.
-After any other failure it first passes over the later records, which would have taken minutes. The node's [grants](../decisions/1200-receivers-grant-deliveries.md) leave the decision to the group.
+After any other failure it first passes over the later records, which would have taken minutes. The node's [grants](../decisions/1200-receivers-grant-deliveries.md) leave the decision to the group, and a group with a full disk asks for the watermarks of all streams.
 
 **Result.** The finder's script shows the bug only by a race, and passed twice on the old program. A variant lets other files take each volume down to 30 or 34 MB before the two nodes return, where the reserve is 37.5 MB.
 Without the fix, the stream kept its 301 MB for 90 s and all 10 other tables refused writes, in one run. With it, in three runs of which one had an archive, all tables accepted writes within 70 s and the stream had shrunk below 20 MB within 100 s.
@@ -62,4 +62,4 @@ Without the fix, the stream kept its 301 MB for 90 s and all 10 other tables ref
 **Cost.** Each step waits for one retention period, so a long retention must still be shortened. If a group needs a disk that is already exhausted, its records stay queued until that disk gains space.
 
 The tests are `test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk`, which now waits until its record is overdue, `test_full_disk_takes_only_the_overdue_records_that_hold_back_the_watermark`,
-`test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing`, `test_delivery_to_a_full_disk_is_not_retried` and `test_overdue_record_of_a_stream_passes_the_admission_of_a_full_node`.
+`test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing`, `test_delivery_to_a_full_disk_is_not_retried`, `test_group_with_a_full_disk_asks_for_the_watermarks_of_streams` and `test_overdue_record_of_a_stream_passes_the_admission_of_a_full_node`.

@@ -277,8 +277,14 @@ fn test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing() {
     let node = TestNode::new();
     let mut dispatcher = pin!(dispatch_queues(&node, FeedConfig::default()));
     node.full_disk_window.set(Some(100));
+    // The oldest record waits for another owner at first, so every queue is refused.
+    node.set_latency(HEALTHY, REQUEST_TIMEOUT);
+    node.append_record(4, &[HEALTHY], 100);
     let keys = Vec::from_iter((0..2_000).flat_map(|index| node.append_record(index % 4, &[FAULTY], 20_000)));
     for index in 0..3_000 {
+        if index == 500 {
+            node.set_latency(HEALTHY, TICK);
+        }
         node.append_record(index % 4, &[FAULTY], 20_000);
         node.clock.run_for(&mut dispatcher, 2 * TICK);
     }

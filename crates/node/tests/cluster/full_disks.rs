@@ -30,22 +30,25 @@ fn test_overdue_record_of_a_stream_passes_the_admission_of_a_full_node() {
         changes.map(|change| deliveries::add_feed(&mut cluster, &table, TableChange::ChangeStream(change)));
     cluster.advance_time(Duration::from_secs(10));
     let call_group = |cluster: &mut Cluster, group_id, request| {
-        let job = JobRequest::Call { group_id, request: GroupRequest::Feed(Box::new(request)) };
+        let job = JobRequest::Call { group_id: Some(group_id), request: GroupRequest::Feed(Box::new(request)) };
         match cluster.execute_request(0, ClientRequest::Job(Box::new(job))) {
             Ok(ClientResponse::Job(JobResponse::Call(Ok(response)))) => response,
             result => panic!("result={result:?}"),
         }
     };
-    let response = call_group(&mut cluster, Some(table.0.root_group_id), FeedRequest::GetWatermarks { feed_id });
+    let response = call_group(&mut cluster, table.0.root_group_id, FeedRequest::GetWatermarks { feed_id });
     let GroupResponse::Feed(response) = response else { panic!("response={response:?}") };
     let FeedResponse::Watermarks(Watermarks { delivered: version, .. }) = *response else { panic!("{response:?}") };
     cluster.disks.iter().for_each(|disk| disk.set_capacity(disk.get_used_bytes() * 114 / 100));
     cluster.advance_time(Duration::from_secs(7));
-    // The stream's keys are spread over several groups, of which only the table's root gets watermarks otherwise.
-    for (index, size_bytes) in [100; 16].into_iter().chain([1 << 20]).enumerate() {
+    for (index, size_bytes) in [100, 1 << 20].into_iter().enumerate() {
         assert!(cluster.iterate_nodes().all(|(_, node)| node.get_replica_host().get_storage().get_health().is_full));
         let key = StreamSeries::Shard(index as u16).build_key(feed_id, StreamPosition::new(version, GroupId(1)));
         let value = FeedValue { version, payload: Some(vec![0; size_bytes].into()) };
-        call_group(&mut cluster, None, FeedRequest::Apply(vec![(key, value)]));
+        let request = JobRequest::FindOwners(vec![key.clone()]);
+        let result = cluster.execute_request(0, ClientRequest::Job(Box::new(request)));
+        let Ok(ClientResponse::Job(JobResponse::Owners(owners))) = result else { panic!("result={result:?}") };
+        let response = call_group(&mut cluster, owners[0].unwrap(), FeedRequest::Apply(vec![(key, value)]));
+        assert_eq!(response, GroupResponse::Feed(Box::new(FeedResponse::Done)));
     }
 }

@@ -196,6 +196,20 @@ fn test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk() {
     assert!(cluster.read_item(&key).is_some());
 }
 
+#[test]
+fn test_group_with_a_full_disk_asks_for_the_watermarks_of_streams() {
+    let cluster = &mut add_stream(None);
+    for (is_disk_full, expected_ids) in [(false, Vec::new()), (true, vec![FEED])] {
+        cluster.get_store(OTHER).is_disk_full = is_disk_full;
+        let (previous_sequence, watermarks) = Default::default();
+        let request = FeedRequest::MarkFeeds { rank: 0, previous_sequence, watermarks, needs_ownership: false };
+        call_group(cluster, OTHER, request.clone());
+        cluster.run_for(Duration::from_secs(2));
+        let FeedResponse::DetailedMark(_, details) = call_group(cluster, OTHER, request) else { panic!("no details") };
+        assert_eq!(details.awaited_feed_ids, expected_ids);
+    }
+}
+
 /// Delivers one record to `ROOT`, and returns whether its full disk has taken it.
 fn try_full_disk_delivery(cluster: &mut Cluster, version: Timestamp) -> bool {
     let key = StreamSeries::Shard(0).build_key(FEED, StreamPosition::new(version, ROOT));
