@@ -20,3 +20,4 @@ so the rate reached ten times that of the link before the first late one, and th
 It shows only the queue. A first version, with items of half the size, expected the node to be reported as down, and it stayed up. The test's links never close, so the repeated sending has not been reproduced.
 
 **What remains.** A member that its group's quorum needs has no window, so that a failover does not wait for one to grow. On a slow link, its queue can still reach 16 MB for each group.
+`test_catch_up_that_a_quorum_needs_queues_less_than_a_second_on_a_slow_link` is expected to fail.

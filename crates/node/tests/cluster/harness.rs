@@ -74,7 +74,7 @@ pub struct Cluster {
     pub latest_versions: BTreeMap<usize, u32>,
     processes: Vec<Option<Process>>,
     /// When each receiver's link has carried all frames so far.
-    link_idle_times: BTreeMap<usize, MonotonicTime>,
+    pub link_idle_times: BTreeMap<usize, MonotonicTime>,
     /// When the link of `capped_sender` has carried all frames so far.
     capped_sender_idle_at: MonotonicTime,
     events: BTreeMap<(MonotonicTime, u64), (usize, Event)>,

@@ -132,6 +132,31 @@ fn test_catch_up_queues_less_than_a_second_on_a_slow_link() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 707")]
+fn test_catch_up_that_a_quorum_needs_queues_less_than_a_second_on_a_slow_link() {
+    for (is_needed, message) in [(false, "the control has failed"), (true, "known issue 707")] {
+        let (mut cluster, table) = create_single_leaf_cluster(0);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        let [follower, other_follower] = [1, 2].map(|offset| (leader + offset) % 3);
+        cluster.crash_node(follower);
+        cluster.advance_time(3 * SECOND);
+        write_large_items(&mut cluster, &table, leader, 100);
+        cluster.link_bytes_per_second = 6.25e6;
+        cluster.start_node(follower);
+        cluster.advance_time(SECOND);
+        if is_needed {
+            cluster.crash_node(other_follower);
+        }
+        let queue_durations = (0..50).map(|_| {
+            cluster.advance_time(Duration::from_millis(100));
+            cluster.link_idle_times[&follower].max(cluster.now) - cluster.now
+        });
+        let max_duration = queue_durations.max().unwrap();
+        assert!(max_duration < SECOND, "{message}: max_duration={max_duration:?}");
+    }
+}
+
 /// The controller sizes its plan by this rate. The excess waits at the gateway, where the leader cannot count it.
 #[test]
 #[should_panic(expected = "known issue 791")]
