@@ -128,11 +128,10 @@ impl<C: FeedClient> ShardReader<'_, C> {
     async fn read_block(&self, block: &StreamBlock, source: &impl PageSource) -> StreamResult<Vec<StreamRecord>> {
         let frame = source.read_object(&block.object_name, block.offset..block.offset + block.size_bytes).await;
         let create_error = || format!("the object {} is damaged at offset={}", block.object_name, block.offset);
-        let decode_frame = |frame: Bytes| {
-            source.admit_block(get_decompressed_bytes(block, &frame).ok_or_else(create_error)?)?;
-            decode_block(block, &frame).ok_or_else(create_error)
-        };
-        match frame.and_then(decode_frame) {
+        if let Some(size_bytes) = frame.as_ref().ok().and_then(|frame| get_decompressed_bytes(block, frame)) {
+            source.admit_block(size_bytes).map_err(StreamError::Overloaded)?;
+        }
+        match frame.and_then(|frame| decode_block(block, &frame).ok_or_else(create_error)) {
             Ok(records) => Ok(records),
             // A stalled archive leaves no time for the read of the horizon, whose error must not replace its own.
             Err(_) if block.last.get_sequence() <= self.get_table().read_horizon().await.unwrap_or_default() => {
@@ -506,7 +505,7 @@ mod tests {
         shard.max_block_bytes = Some(size_bytes);
         assert_eq!(shard.read_sequences(0, 1), Ok(vec![1]));
         shard.max_block_bytes = Some(size_bytes - 1);
-        assert_eq!(shard.read_sequences(0, 1), Err(StreamError::Archive("full".into())));
+        assert_eq!(shard.read_sequences(0, 1), Err(StreamError::Overloaded("full".into())));
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub enum StreamError {
     Stalled,
     /// The stream archive has not returned a block, for this reason.
     Archive(String),
+    /// The reader's node has no memory for a block, as this message says. A retry can succeed.
+    Overloaded(String),
 }
 
 impl From<GroupError> for StreamError {

@@ -10,8 +10,8 @@ use crate::node::Node;
 use coppicedb_budget::{Budget, Job, JobKind, Observation, Step};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ArchiveRequest, ArchiveResponse, ClientResult, ClusterMap, FeedRequest, FeedResponse, GroupRequest, GroupResponse,
-    GroupResult, MonotonicTime, NodeId, get_encoded_bytes,
+    ArchiveRequest, ArchiveResponse, ClientError, ClientResponse, ClientResult, ClusterMap, FeedRequest, FeedResponse,
+    GroupRequest, GroupResponse, GroupResult, Limit, MonotonicTime, NodeId, Overload, get_encoded_bytes,
 };
 use coppicedb_router::{CallToken, TryId};
 use rustc_hash::FxHashMap;
@@ -21,6 +21,10 @@ use std::time::Duration;
 
 /// A response is held for at most this long.
 const MAX_PAUSE: Duration = Duration::from_millis(500);
+/// The pages that are held may take this fraction of the shard's memory.
+const HELD_PAGE_MEMORY_DIVISOR: u64 = 4;
+/// They may also take this much, which exceeds what the smallest gateway reserves for its pages and their samples.
+const MIN_HELD_PAGE_BYTES: u64 = 32 << 20;
 /// A shard whose process sheds batch writes still admits them at this rate, so that no load stops for good.
 const MIN_BATCH_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
 /// The minimum rate delays a step of a backfill or a load by at most this, whatever size a peer has named.
@@ -202,14 +206,37 @@ impl ShardBudget {
 }
 
 /// The responses of bulk requests that wait for a budget.
-#[derive(Default)]
 pub(crate) struct HeldResponses {
     /// For the requests that have no response yet, by token.
     release_times: FxHashMap<u64, MonotonicTime>,
     responses: BTreeMap<(MonotonicTime, u64), ClientResult>,
+    /// The size of the pages among `responses`.
+    page_bytes: u64,
+    max_page_bytes: u64,
+}
+
+fn measure_page(result: &ClientResult) -> u64 {
+    let Ok(ClientResponse::Page(page)) = result else { return 0 };
+    page.items.iter().map(|item| item.as_bytes().len() as u64).sum()
 }
 
 impl HeldResponses {
+    /// `memory_bytes` is that of the shard.
+    pub fn new(memory_bytes: u64) -> Self {
+        let max_page_bytes = MIN_HELD_PAGE_BYTES.max(memory_bytes / HELD_PAGE_MEMORY_DIVISOR);
+        Self { release_times: FxHashMap::default(), responses: BTreeMap::new(), page_bytes: 0, max_page_bytes }
+    }
+
+    /// A page that does not fit is replaced with a refusal, which is held as long, so its client stays paced.
+    fn hold_response(&mut self, time: MonotonicTime, token: u64, mut result: ClientResult, now: MonotonicTime) {
+        if time > now && self.page_bytes >= self.max_page_bytes && measure_page(&result) > 0 {
+            let overload = Overload::new(Limit::GatewayMemory, None, self.page_bytes, self.max_page_bytes);
+            result = Err(ClientError::Refused(overload.into()));
+        }
+        self.page_bytes += measure_page(&result);
+        self.responses.insert((time, token), result);
+    }
+
     pub fn get_next_deadline(&self) -> Option<MonotonicTime> {
         self.responses.first_key_value().map(|(&(time, _), _)| time)
     }
@@ -226,12 +253,13 @@ impl HeldResponses {
         }
         for (token, result) in responses.drain(..) {
             match self.release_times.remove(&token) {
-                Some(time) => drop(self.responses.insert((time, token), result)),
+                Some(time) => self.hold_response(time, token, result, now),
                 None => output.push((token, result)),
             }
         }
         while let Some(entry) = self.responses.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, token), result) = entry.remove_entry();
+            self.page_bytes -= measure_page(&result);
             output.push((token, result));
         }
     }

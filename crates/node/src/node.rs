@@ -149,7 +149,7 @@ impl Node {
             slowness,
             stalls: StallMonitor::default(),
             expiry: PermitRenewal::default(),
-            held_responses: HeldResponses::default(),
+            held_responses: HeldResponses::new(config.memory_bytes),
             task_queue: TaskQueue::default(),
             call_origins: Slab::new(),
             lookup_call_count: 0,

@@ -6,13 +6,14 @@ use super::call::Call;
 use super::page::{MAX_PAGE_BYTES, PageBounds};
 use crate::Backend;
 use crate::error::{ApiError, ApiResult, ErrorKind};
+use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
 use coppicedb_feed::{FeedClient, IndexAddress, fetch_highest_version};
-use coppicedb_model::{Condition, Direction, IndexProjection, Item, Key, KeyRange, get_next_key};
+use coppicedb_model::{Condition, Direction, IndexProjection, Item, Key, KeyRange, MAX_ITEM_BYTES, get_next_key};
 use coppicedb_protocol::{ClientRequest, ClientResult, FeedValue, GroupError, IndexRecord, Page, REQUEST_TIMEOUT};
 use futures_util::future::try_join_all;
 use smallvec::smallvec;
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 use tokio::time::Instant;
 
 const SNAPSHOT_HEADER: &str = "x-coppice-snapshot";
@@ -21,6 +22,8 @@ const SNAPSHOT_MARGIN: Duration = Duration::from_secs(1);
 /// The entries of a page whose items are read from the table.
 const MAX_FETCHED_ITEM_COUNT: usize = 2_000;
 const FETCH_CONCURRENCY: usize = 32;
+/// A full page, and the item that completes it.
+const MAX_FETCHED_BYTES: usize = MAX_PAGE_BYTES as usize + MAX_ITEM_BYTES;
 
 /// A valid read of an index.
 pub(super) struct IndexRead<'a> {
@@ -221,18 +224,58 @@ impl<B: Backend> Call<'_, B> {
             let reservation = self.server.reserve_item(item.as_ref().map_or(0, Item::get_size_bytes))?;
             Ok::<_, ApiError>((item, reservation))
         };
-        let mut page = Page { items: Vec::new(), is_limit_reached: entries.page.is_limit_reached };
-        let mut size_bytes = 0;
-        for chunk in entries.page.items.chunks(FETCH_CONCURRENCY) {
-            let _reservation = self.server.reserve_item(entries.entry_bytes + size_bytes)?;
-            for item in try_join_all(chunk.iter().map(fetch_item)).await?.into_iter().filter_map(|(item, _)| item) {
-                size_bytes += item.get_size_bytes();
-                page.items.push(item);
-                if size_bytes >= MAX_PAGE_BYTES as usize {
-                    return Ok(IndexPage { page: Page { is_limit_reached: true, ..page }, ..entries });
+        let Some(first_entry) = entries.page.items.first() else { return Ok(entries) };
+        // The size of the largest item so far.
+        let item_bytes = Cell::new(None);
+        let read_sample = async || {
+            let size_bytes = fetch_item(first_entry).await?.0.as_ref().map_or(0, Item::get_size_bytes);
+            item_bytes.set(Some(size_bytes));
+            Ok(match (size_bytes * entries.page.items.len()).min(MAX_FETCHED_BYTES) {
+                ..LARGE_STEP_BYTES => ReadSample::Small,
+                size_bytes => ReadSample::Large { size_bytes },
+            })
+        };
+        let read_items = async || {
+            let mut page = Page { items: Vec::new(), is_limit_reached: entries.page.is_limit_reached };
+            let (mut unread_entries, mut size_bytes) = (&entries.page.items[..], 0);
+            while !unread_entries.is_empty() {
+                let _reservation = self.server.reserve_item(entries.entry_bytes + size_bytes)?;
+                let count = count_next_fetches(size_bytes, item_bytes.get()).min(unread_entries.len());
+                let chunk = unread_entries.split_off(..count).expect("count is at most the length");
+                for item in try_join_all(chunk.iter().map(fetch_item)).await?.into_iter().filter_map(|(item, _)| item) {
+                    item_bytes.set(item_bytes.get().max(Some(item.get_size_bytes())));
+                    size_bytes += item.get_size_bytes();
+                    page.items.push(item);
+                    if size_bytes >= MAX_PAGE_BYTES as usize {
+                        return Ok(Page { is_limit_reached: true, ..page });
+                    }
                 }
             }
-        }
+            Ok(page)
+        };
+        let max_size_bytes = (entries.page.items.len() * MAX_ITEM_BYTES).min(MAX_FETCHED_BYTES);
+        let page = self.server.run_multi_item_read(max_size_bytes, read_sample, read_items).await?;
         Ok(IndexPage { page, ..entries })
+    }
+}
+
+/// Returns how many items to fetch at once for a page that has `page_bytes`, if each has `item_bytes` or an unknown size.
+fn count_next_fetches(page_bytes: usize, item_bytes: Option<usize>) -> usize {
+    let remaining_bytes = MAX_PAGE_BYTES as usize - page_bytes;
+    remaining_bytes.div_ceil(item_bytes.unwrap_or(MAX_ITEM_BYTES).max(1)).min(FETCH_CONCURRENCY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_fetches_complete_the_page_and_exceed_it_by_at_most_one_item() {
+        assert_eq!([None, Some(0), Some(500)].map(|item_bytes| count_next_fetches(0, item_bytes)), [3, 32, 32]);
+        for (page_bytes, item_bytes) in [(0, 390_000), (780_000, 390_000), (300_000, 100_000), (1_048_575, 1)] {
+            let total_bytes = page_bytes + count_next_fetches(page_bytes, Some(item_bytes)) * item_bytes;
+            let expected_sizes = MAX_PAGE_BYTES as usize..MAX_PAGE_BYTES as usize + item_bytes;
+            assert!(expected_sizes.contains(&total_bytes), "page_bytes={page_bytes}, item_bytes={item_bytes}");
+        }
     }
 }

@@ -70,6 +70,7 @@ impl From<StreamError> for ApiError {
             StreamError::Archive(reason) => {
                 Self::new(ErrorKind::Unknown, format!("the stream archive cannot be read: {reason}"))
             }
+            StreamError::Overloaded(message) => Self::new(ErrorKind::NotSubmitted, message),
             StreamError::Stalled => Self::new(
                 ErrorKind::Refused,
                 "further records of the stream cannot be read, because a replica group is unavailable or has a full disk",

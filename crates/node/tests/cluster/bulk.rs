@@ -240,3 +240,34 @@ fn test_backfill_is_charged_only_to_the_node_that_reads_the_items() {
     assert!(!leader_cost.is_zero());
     assert!(2 * coordinator_cost < leader_cost, "coordinator_cost={coordinator_cost:?} of leader_cost={leader_cost:?}");
 }
+
+#[test]
+fn test_gateway_holds_a_bounded_size_of_paced_pages() {
+    const PAGE_BYTES: usize = 400_000;
+    let mut cluster = Cluster::bootstrap_cluster(1, 843, |_, config| config.memory_bytes = 80 << 20);
+    let table = Table::create_table(&mut cluster);
+    for id in 0..8 {
+        let request = create_large_write(&mut cluster, &table, id, false);
+        cluster.execute_request(0, request).unwrap();
+    }
+    let request = ScanRequest { max_size_bytes: u32::MAX, ..create_page_request(table.0.id.get_range()) };
+    let (mut tokens, mut page_count, mut refusal_count) = (Vec::new(), 0, 0);
+    // The reads are the foreground, and the Scans arrive faster than their share permits.
+    for step_index in 0..600 {
+        table.read_items(&mut cluster, 0, ITEM_COUNT..ITEM_COUNT + 1);
+        if (100..500).contains(&step_index) {
+            tokens.push(cluster.submit_request(0, ClientRequest::Scan(request.clone(), 1)));
+        }
+        cluster.advance_time(Duration::from_micros(100));
+    }
+    tokens.retain(|&token| cluster.take_response(token).is_none());
+    for token in tokens {
+        match cluster.wait_for_response(token) {
+            Ok(_) => page_count += 1,
+            Err(ClientError::Refused(_)) => refusal_count += 1,
+            Err(error) => panic!("error={error:?}"),
+        }
+    }
+    assert!(page_count * PAGE_BYTES <= 33 << 20 && refusal_count > 0, "page_count={page_count}");
+    assert!(cluster.execute_request(0, ClientRequest::Scan(request, 1)).is_ok());
+}

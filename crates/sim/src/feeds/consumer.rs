@@ -190,7 +190,9 @@ impl Consumer {
         let (mut position, page) = match read_page.await {
             Ok(result) => result,
             Err(StreamError::Trimmed) => return Ok((Vec::new(), ShardProgress::Trimmed)),
-            Err(StreamError::Unavailable | StreamError::Stalled | StreamError::Archive(_)) => {
+            Err(
+                StreamError::Unavailable | StreamError::Stalled | StreamError::Archive(_) | StreamError::Overloaded(_),
+            ) => {
                 return Ok((Vec::new(), ShardProgress::Open));
             }
         };
