@@ -25,4 +25,4 @@ A change and its queue records must be one log entry, and a commit must never be
 ## Test
 
 The first test asserted on resident memory, and was expected to fail: with `--memory 256MB`, one transaction reached 516 to 582 MiB in six runs, and 91 to 102 MiB with `KEYS_ONLY` indexes.
-Resident memory depends on the machine's load, so the tests of bug 661 assert on logged bytes instead. `test_every_index_gets_the_whole_items_of_the_largest_transaction` in `tests/clients` keeps the workload, and compares every index's items.
+Resident memory depends on the machine's load, so `test_transactions_on_a_table_with_many_indexes_stay_within_the_memory_for_unapplied_writes` asserts on the leader's own peaks instead, on three nodes in virtual time. `test_every_index_gets_the_whole_items_of_the_largest_transaction` in `tests/clients` keeps the workload, and compares every index's items.

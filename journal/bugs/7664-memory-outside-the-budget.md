@@ -20,6 +20,22 @@ A search with other kinds of request, 1,500 at once, found two more cases. A pag
 below 16 KB, and took 347 MiB. A leader's shard now limits the replies to reads that it holds, as it did for writes, and a batch counts its items together. The tests are
 `test_leader_holds_few_pages_for_its_own_gateway_at_once` and `test_batch_counts_its_small_items_together`.
 
+An independent test of these fixes found three more.
+
+- Paced Scans waited at their gateway uncounted, which took 672 MiB. A page beyond a quarter of the shard's memory is now refused, and the peak is 195 MiB (`test_gateway_holds_a_bounded_size_of_paced_pages`).
+- A Query of a local index fetched 32 items of 390 KB for a page of three, and 64 clients got one page a second. It now reserves its page first, and fetches as many items as complete it. They get 288
+  (`test_fetches_complete_the_page_and_exceed_it_by_at_most_one_item`; the reservation has no test). A page of more than three fetched items takes one more round trip.
+- The first version reported a refused block as a failure of the archive. It is now a `ThrottlingException`.
+
+## Small nodes under write pressure
+
+**Cause.** This was not live data. With every free page returned at once, three kinds of load peaked at 160 to 202 MiB, against 226 to 267. A node keeps free memory until it nears its limit, and one size class cannot use that of another.
+It checked every 100 ms, with a margin of 16 MiB at the smallest setting, and a burst passed the limit in between. The reported excess of 13 to 46% was not reproduced; the worst run had 4%.
+
+**Fix.** The margin is at least 32 MiB, and a node that grows near its limit checks every 5 ms (`test_check_is_early_only_for_growth_above_the_target`). In three alternating runs with large batches, the highest peaks fell from 254-259 to 238-241 MiB, at the same rate of writes.
+
+**Cost.** A node below 512MB returns memory sooner.
+
 ## Read-ahead of compressed tables
 
 **Cause.** A window was limited by the stored size of its blocks, and kept every decompressed value.

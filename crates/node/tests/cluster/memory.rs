@@ -153,3 +153,62 @@ fn test_leader_holds_few_pages_for_its_own_gateway_at_once() {
         assert!(page_count * ITEM_BYTES <= MEMORY_BYTES / 4 + ITEM_BYTES, "page_count={page_count}");
     }
 }
+
+#[test]
+fn test_transactions_on_a_table_with_many_indexes_stay_within_the_memory_for_unapplied_writes() {
+    use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeySchema, KeyType, Update};
+    const MEMORY_BYTES: usize = 80 << 20;
+    /// A full batch, and one more change with its item and the shared copy.
+    const MAX_ENTRY_BYTES: usize = (1 << 20) + 2 * 410_000;
+    let mut cluster = Cluster::bootstrap_cluster(3, 94, |_, config| config.memory_bytes = MEMORY_BYTES as u64);
+    let create_attribute = |name: &str| KeyAttribute { name: name.into(), key_type: KeyType::Number };
+    let create_index = |number| IndexRecord {
+        name: format!("index-{number}"),
+        schema: IndexSchema {
+            hash_attributes: vec![create_attribute("seller")],
+            sort_attributes: Vec::new(),
+            projection: IndexProjection::All,
+        },
+        is_local: false,
+        provisioned_throughput: None,
+        feed_id: IndexRecord::NO_FEED,
+        is_backfilling: false,
+    };
+    let request = CatalogRequest::Create {
+        name: TABLE_NAME.into(),
+        key_schema: KeySchema { hash_key: create_attribute("id"), sort_key: None },
+        settings: Box::new(TableSettings { indexes: (0..20).map(create_index).collect(), ..Default::default() }),
+        created_unix_ms: Duration::from_nanos(cluster.now.0).as_millis() as u64,
+        call: CallIdentity::new(cluster.allocate_id().into(), 1),
+    };
+    let result = cluster.execute_request(0, ClientRequest::Catalog(request));
+    let Ok(ClientResponse::Catalog(CatalogResponse::Table(table))) = result else { panic!("result={result:?}") };
+    let table = Table(table);
+    let create_write = |id, kind| {
+        let mut write = table.create_write(id, 0);
+        write.action.kind = kind;
+        write
+    };
+    for id in 0..30 {
+        let item = Item::from_json(&format!(r#"{{"id":{{"N":"{id}"}},"text":{{"S":"{}"}}}}"#, "x".repeat(400_000)));
+        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
+        cluster
+            .execute_request(0, ClientRequest::Write(create_write(id, WriteKind::Put(item.unwrap())), call))
+            .unwrap();
+    }
+    let update = Update::parse("SET seller = :seller", "{}", r#"{":seller":{"N":"1"}}"#).unwrap();
+    let tokens = [0, 10, 20].map(|first_id| {
+        let writes = (first_id..first_id + 10).map(|id| create_write(id, WriteKind::Update(update.clone())));
+        let request = table.create_transaction(cluster.allocate_id(), writes.collect());
+        cluster.submit_request(0, request)
+    });
+    tokens.into_iter().for_each(|token| drop(cluster.wait_for_response(token).unwrap()));
+    for id in 0..30 {
+        assert!(table.read_items(&mut cluster, 0, id..id + 1)[0].as_ref().unwrap().get_attribute("seller").is_some());
+    }
+    let leader = cluster.find_leader(table.0.root_group_id);
+    let statistics = cluster.get_node(leader).get_metrics().replica;
+    assert!(statistics.largest_entry_bytes <= MAX_ENTRY_BYTES, "statistics={statistics:?}");
+    let expected_sizes = MEMORY_BYTES / 16..=MEMORY_BYTES / 16 + (1 << 20) + MAX_ENTRY_BYTES;
+    assert!(expected_sizes.contains(&statistics.largest_unapplied_bytes), "statistics={statistics:?}");
+}
