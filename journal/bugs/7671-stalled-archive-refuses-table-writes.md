@@ -1,11 +1,13 @@
 # A stalled stream archive makes a node refuse large writes to other tables
 
-**Found by** the independent test of streams. This bug is open.
+**Found by** the independent test of streams.
 
 **Symptom.** The archive's S3 server stopped answering while 200 consumers read archived records from one node. That node then refused 142 of 187 PutItem requests of 100 KB to a table without a stream. GetRecords blamed an unavailable replica group.
 
-**Cause, from reading.** `read_object` reserves each block from the limit that all requests share, and holds it for the whole 5 s. `read_block` then reads the stream's horizon after the deadline, and that error replaces the archive's.
+**Cause.** `read_object` reserved each block from the limit that all requests share, and held it for the whole 5 s. `read_block` then read the stream's horizon after the deadline, and that error replaced the archive's.
 
-**No fix was tried.** Reads of the archive need a fraction of the limit, and should keep their own error.
+**Fix.** Reads of the archive share a quarter of that limit. Further ones wait for it without any memory, until their deadline, so a healthy archive refuses none. A failed read of the horizon keeps the archive's error.
 
-**Test.** `test_read_from_a_stalled_archive_reports_the_archive` is expected to fail, and shows only the wrong error. The refused writes have no test yet, because the API's test backend serves no streams.
+**Tests.** `test_readers_of_a_stalled_archive_leave_memory_for_large_writes`, and `test_read_from_a_stalled_archive_reports_the_archive`, which was expected to fail.
+
+**Cost.** With the least memory, a node fetches at most 6 MB of blocks at once.

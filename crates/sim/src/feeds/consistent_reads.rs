@@ -38,7 +38,7 @@ pub(super) struct PairedItems<'a> {
 }
 
 /// The entries of `by_pair` stay in place, and those of the other indexes move with each write.
-fn build_indexes() -> Vec<IndexRecord> {
+pub(super) fn build_indexes() -> Vec<IndexRecord> {
     let build_index = |name: &str, hash_name: &str, is_sorted: bool| {
         let hash_attributes = vec![KeyAttribute { name: hash_name.into(), key_type: KeyType::String }];
         let sort_attribute = is_sorted.then(|| KeyAttribute { name: "revision".into(), key_type: KeyType::Number });

@@ -5,6 +5,8 @@ mod consumer;
 mod contents;
 mod host;
 mod objects;
+#[cfg(test)]
+mod outage_tests;
 mod reader;
 mod wallets;
 mod write_order;

@@ -20,15 +20,20 @@ use crate::workloads::{ItemAddress, build_schema};
 
 const TABLE_NAME: &str = "indexed";
 const CLIENT_COUNT: u64 = 20;
+/// Each of these further tables has 20 indexes.
+const IDLE_TABLE_COUNT: usize = 10;
 
 impl Scenario {
-    /// Each client writes an item in a transaction, and then reads its entry. The table has leaves in all groups.
+    /// Each client writes an item in a transaction, and then reads its entry. The table is spread over the machines.
     pub(super) async fn run_index_reads(&self, duration: Duration) -> Result<()> {
         let Self { simulation, monitor, .. } = self;
         monitor.begin_phase("indexed table");
         activate_latest_format(simulation).await?;
         let host = SimulatedFeedHost::create_client(simulation);
         let _feed_tasks = simulation.spawn_task(host.clone().run_nodes(FeedConfig::default()));
+        let idle_tables =
+            (0..IDLE_TABLE_COUNT).map(|number| self.create_table_with_indexes(format!("idle{number}"), 20));
+        try_join_all(idle_tables).await?;
         let table = self.create_indexed_table().await?;
         monitor.begin_phase("index reads");
         let end = simulation.get_time() + duration;
@@ -46,20 +51,23 @@ impl Scenario {
         Ok(())
     }
 
-    async fn create_indexed_table(&self) -> Result<TableRecord> {
-        let simulation = &self.simulation;
+    async fn create_table_with_indexes(&self, name: String, index_count: usize) -> Result<TableRecord> {
         let hash_attributes = vec![KeyAttribute { name: "revision".into(), key_type: KeyType::Number }];
         let schema =
             IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly };
-        let settings = TableSettings {
-            indexes: vec![IndexRecord::new("by_revision".into(), schema, false)],
-            ..Default::default()
-        };
-        let (name, key_schema, call) = (TABLE_NAME.into(), build_schema(), simulation.create_call());
-        let request = CatalogRequest::Create { name, key_schema, settings: settings.into(), created_unix_ms: 0, call };
-        let CatalogResponse::Table(table) = simulation.execute_catalog_call(request).await? else {
-            bail!("the table {TABLE_NAME} was not created");
-        };
+        let indexes = (0..index_count).map(|number| IndexRecord::new(format!("index{number}"), schema.clone(), false));
+        let settings = TableSettings { indexes: indexes.collect(), ..TableSettings::default() }.into();
+        let (key_schema, call) = (build_schema(), self.simulation.create_call());
+        let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
+        match self.simulation.execute_catalog_call(request).await? {
+            CatalogResponse::Table(table) => Ok(TableRecord::clone(&table)),
+            response => bail!("the creation of a table got response={response:?}"),
+        }
+    }
+
+    async fn create_indexed_table(&self) -> Result<TableRecord> {
+        let simulation = &self.simulation;
+        let table = self.create_table_with_indexes(TABLE_NAME.into(), 1).await?;
         let write_rate = u64::from(self.options.nodes) * u64::from(simulation.profile.settings.split_limits.write_rate);
         let changes = vec![TableChange::SetWarmThroughput { read_rate: Some(1), write_rate: Some(write_rate) }];
         let (name, call) = (TABLE_NAME.into(), simulation.create_call());
@@ -68,7 +76,7 @@ impl Scenario {
         while !simulation.get_map().is_some_and(|map| map.tables.get(&table.id).is_some_and(|table| is_spread(table))) {
             simulation.sleep_for(POLL_INTERVAL).await;
         }
-        Ok(TableRecord::clone(&table))
+        Ok(table)
     }
 
     /// Returns the duration of each read.

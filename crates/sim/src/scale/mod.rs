@@ -54,6 +54,7 @@ const WRITE_OVERHEAD_BYTES: u32 = 200;
 /// The size of a group under `--groups`. It exceeds the items of the other phases.
 const SMALL_GROUP_BYTES: usize = 16 << 10;
 const GROUP_WRITE_CONCURRENCY: usize = 16;
+const GROUP_WRITE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// A phase that can be left out. Phases run in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -372,9 +373,12 @@ impl Scenario {
                 simulation.sleep_for(POLL_INTERVAL).await;
             }
         };
-        futures::stream::iter(0..group_count).for_each_concurrent(GROUP_WRITE_CONCURRENCY, write_item).await;
-        while simulation.get_map().is_none_or(|map| map.iterate_active_data_groups().count() < group_count) {
-            simulation.sleep_for(POLL_INTERVAL).await;
+        let mut hash_keys = 0..group_count;
+        while simulation.get_map().is_none_or(|map| map.groups.len() <= group_count) {
+            futures::stream::iter(hash_keys.clone()).for_each_concurrent(GROUP_WRITE_CONCURRENCY, &write_item).await;
+            simulation.sleep_for(GROUP_WRITE_INTERVAL).await;
+            // The sizes that the groups report are estimates, which can be too low.
+            hash_keys = hash_keys.end..hash_keys.end + group_count.div_ceil(50);
         }
         self.wait_until_healthy().await
     }

@@ -1,0 +1,210 @@
+//! Indexes and streams while a data group has no quorum, without random faults.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use coppicedb_controller::AdminRequest;
+use coppicedb_feed::{FeedConfig, FeedHost, IndexAddress, ShardCursor, ShardReader};
+use coppicedb_model::KeyRange;
+use coppicedb_protocol::{
+    CatalogRequest, CatalogResponse, ClusterSettings, FeedRecord, GroupId, StreamChange, StreamPosition, StreamSeries,
+    StreamViewType, TableRecord, TableSettings,
+};
+use coppicedb_storage::StorageConfig;
+use fastrand::Rng;
+
+use super::consistent_reads::build_indexes;
+use super::consumer::Consumer;
+use super::host::SimulatedFeedHost;
+use crate::client::WriteOutcome;
+use crate::operator::POLL_INTERVAL;
+use crate::profile::Profile;
+use crate::simulation::{Simulation, run_simulation};
+use crate::upgrades::activate_latest_format;
+use crate::workloads::{ItemAddress, build_schema};
+use crate::world::Termination;
+
+const TABLE_NAME: &str = "items";
+const MACHINE_COUNT: usize = 15;
+const ITEM_COUNT: u64 = 20;
+/// A request through a stopped gateway fails, so each check is repeated for this long.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct OutageTest {
+    simulation: Simulation,
+    host: SimulatedFeedHost,
+    table: TableRecord,
+    stream: FeedRecord,
+}
+
+/// Runs `test` once a table has its indexes and its stream.
+fn run_test(test: impl AsyncFnOnce(&OutageTest) -> Result<()> + 'static) {
+    let mut rng = Rng::with_seed(0);
+    let profile = Profile::generate(&mut rng);
+    let profile = Profile {
+        machine_count: MACHINE_COUNT,
+        gateway_only_count: 0,
+        max_shard_count: 1,
+        network_latency: Duration::from_millis(1),
+        disk_latency: Duration::from_millis(1),
+        has_clock_skew: false,
+        retry_percent: 0,
+        settings: ClusterSettings { groups_per_thread: 1, ..ClusterSettings::default() },
+        partition: Default::default(),
+        planner: Default::default(),
+        replica: Default::default(),
+        router: Default::default(),
+        storage: StorageConfig { segment_bytes: 128 << 10, write_buffer_bytes: 128 << 10, ..profile.storage },
+        ..profile
+    };
+    let report = run_simulation(profile, rng, async move |simulation| {
+        simulation.get_world().fault_phase_end = Duration::ZERO;
+        let phase = async {
+            (0..MACHINE_COUNT).for_each(|_| simulation.get_world().add_machine());
+            while simulation.send_admin_request_to(0, AdminRequest::Init).await.is_none() {
+                simulation.sleep_for(POLL_INTERVAL).await;
+            }
+            simulation.wait_until_replicated(None).await;
+            activate_latest_format(&simulation).await?;
+            let host = SimulatedFeedHost::create_client(&simulation);
+            let _feed_tasks = simulation.spawn_task(host.clone().run_nodes(FeedConfig::default()));
+            test(&OutageTest::create_table(simulation.clone(), host).await?).await
+        };
+        simulation.run_phase("test", 10 * CHECK_TIMEOUT, phase).await
+    });
+    assert_eq!(report.failure, None);
+}
+
+impl OutageTest {
+    async fn create_table(simulation: Simulation, host: SimulatedFeedHost) -> Result<Self> {
+        let settings = TableSettings { indexes: build_indexes(), ..TableSettings::default() };
+        let (name, key_schema, call) = (TABLE_NAME.into(), build_schema(), simulation.create_call());
+        let request = CatalogRequest::Create { name, key_schema, settings: settings.into(), created_unix_ms: 0, call };
+        let CatalogResponse::Table(_) = simulation.execute_catalog_call(request).await? else {
+            bail!("the table {TABLE_NAME} was not created");
+        };
+        let table = simulation.change_stream(TABLE_NAME, StreamChange::Enable(StreamViewType::KeysOnly)).await?;
+        let consumer = Consumer::open(&simulation, &host, &table).await;
+        let stream = FeedRecord::clone(consumer.iterate_generations().next().context("the stream has no feed")?);
+        let test = Self { simulation, host, table: TableRecord::clone(&table), stream };
+        test.write_items(0).await?;
+        // The shards are spread meanwhile.
+        test.simulation.sleep_for(Duration::from_secs(20)).await;
+        Ok(test)
+    }
+
+    async fn write_items(&self, revision: i64) -> Result<()> {
+        for hash_key in 0..ITEM_COUNT {
+            let write = ItemAddress::new(self.table.id, hash_key, 0).build_put(revision, 0, None);
+            while !matches!(self.simulation.write_item(write.clone()).await?, WriteOutcome::Applied { .. }) {}
+        }
+        Ok(())
+    }
+
+    fn list_owners(&self, range: &KeyRange) -> BTreeSet<GroupId> {
+        let world = self.simulation.get_world();
+        let leaders = world.iterate_shards().flat_map(|(_, node)| node.iterate_partition_leaders());
+        let owners =
+            leaders.filter(|(_, _, leader)| leader.list_owned_ranges().iter().any(|owned| owned.overlaps(range)));
+        owners.map(|(group_id, ..)| group_id).collect()
+    }
+
+    fn list_shard_owners(&self, shard_index: u16) -> BTreeSet<GroupId> {
+        self.list_owners(&StreamSeries::Shard(shard_index).build_range(
+            self.stream.id,
+            StreamPosition(0),
+            StreamPosition::MAX,
+        ))
+    }
+
+    /// Stops two members of one of `candidate_ids`. The controller, the table and `needed_ids` keep their quorums.
+    fn stop_group(&self, candidate_ids: BTreeSet<GroupId>, mut needed_ids: BTreeSet<GroupId>) -> Result<()> {
+        needed_ids.extend([GroupId::CONTROLLER, self.table.root_group_id]);
+        needed_ids.extend(self.list_owners(&self.table.id.get_range()));
+        let map = self.host.get_map();
+        let mut pairs = candidate_ids.iter().flat_map(|id| {
+            [(0, 1), (0, 2), (1, 2)].map(|(first, second)| [first, second].map(|index| map.groups[id].members[index]))
+        });
+        let has_quorum = |id: &GroupId, pair: &[_]| {
+            let members = &map.groups[id].members;
+            2 * members.iter().filter(|member| pair.contains(*member)).count() < members.len()
+        };
+        let pair =
+            pairs.find(|pair| needed_ids.iter().all(|id| has_quorum(id, pair))).context("no pair can be stopped")?;
+        for node_id in pair {
+            let machine = self.simulation.get_world().find_machine(node_id).context("a member has no machine")?;
+            self.simulation.get_world().stop_process(machine, Termination::Crash);
+        }
+        Ok(())
+    }
+
+    async fn wait_until(&self, condition: impl AsyncFn() -> bool) -> bool {
+        let deadline = self.simulation.get_time() + CHECK_TIMEOUT;
+        while !condition().await {
+            if self.simulation.get_time() >= deadline {
+                return false;
+            }
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        true
+    }
+
+    async fn count_records(&self, shard_index: u16) -> Option<usize> {
+        let reader = ShardReader { client: &self.host, feed: &self.stream, shard_index };
+        Some(reader.read_page(ShardCursor::default(), 1_000, &self.host).await.ok()?.records.len())
+    }
+
+    /// Returns each shard that has records, with their number.
+    async fn list_record_counts(&self) -> Result<Vec<(u16, usize)>> {
+        let mut record_counts = Vec::new();
+        for shard_index in 0..self.stream.get_stream().context("the feed is no stream")?.shard_count {
+            record_counts.push((shard_index, self.count_records(shard_index).await.context("a shard is unavailable")?));
+        }
+        record_counts.retain(|(_, record_count)| *record_count > 0);
+        ensure!(record_counts.len() > 1, "record_counts={record_counts:?}");
+        Ok(record_counts)
+    }
+
+    /// Returns whether the shard gets a second record for each of its `record_count` items.
+    async fn wait_for_new_records(&self, (shard_index, record_count): (u16, usize)) -> bool {
+        self.wait_until(async || self.count_records(shard_index).await == Some(2 * record_count)).await
+    }
+}
+
+#[test]
+fn test_stream_and_consistent_reads_go_on_while_an_unrelated_group_has_no_quorum() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        let map = test.host.get_map();
+        let needed_ids = map.feeds.iterate_feeds().flat_map(|feed| test.list_owners(&feed.id.get_range())).collect();
+        test.stop_group(map.iterate_active_data_groups().map(|group| group.id).collect(), needed_ids)?;
+        test.write_items(1).await?;
+        for shard in record_counts {
+            ensure!(test.wait_for_new_records(shard).await, "shard={shard:?} lacks new records");
+        }
+        for index in &test.table.settings.indexes {
+            let address = IndexAddress { feed_id: index.feed_id, root_group_id: test.table.root_group_id };
+            let is_visible = test.wait_until(async || address.wait_for_writes(&test.host).await.is_ok()).await;
+            ensure!(is_visible, "index={} serves no consistent read", index.name);
+        }
+        Ok(())
+    });
+}
+
+/// A stream has one `delivered` for all its shards.
+#[test]
+#[should_panic(expected = "known issue 810")]
+fn test_shard_shows_new_records_while_another_shard_has_no_quorum() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        let (shard, other_shards) = record_counts.split_first().context("no shard has records")?;
+        let other_ids = other_shards.iter().flat_map(|&(shard_index, _)| test.list_shard_owners(shard_index));
+        test.stop_group(other_ids.collect(), test.list_shard_owners(shard.0))?;
+        test.write_items(1).await?;
+        test.write_items(2).await?;
+        let has_records = test.wait_until(async || test.count_records(shard.0).await == Some(3 * shard.1)).await;
+        ensure!(has_records, "known issue 810: shard={shard:?} lacks new records");
+        Ok(())
+    });
+}
