@@ -17,5 +17,6 @@ fn test_consistent_index_read_meets_its_deadline_with_1500_groups_on_slow_machin
     assert_eq!(report.failure, None);
     assert!(report.counters["groups under index reads"] > 1_500);
     let highest_ms = report.counters["milliseconds of the slowest index read"];
-    assert!(u128::from(highest_ms) < REQUEST_TIMEOUT.as_millis(), "highest_ms={highest_ms}");
+    // A read keeps some slack for a failover.
+    assert!(u128::from(highest_ms) < REQUEST_TIMEOUT.as_millis() * 2 / 3, "highest_ms={highest_ms}");
 }
