@@ -15,5 +15,7 @@ That costs one system call and one parse for each connection. A plain connection
 **What remains.** A TLS handshake names no key, so there a client's connection and a flooding one differ only in their address: a flood delays the new connections of its own class, and one from 32 consecutive addresses delays all.
 The same holds for a health check, for a head that arrives in parts, and for a flood that has seen a key id. A flood of new connections also lengthens the listen backlog. Established clients are not affected.
 
+Two further designs were considered, and not built. A ticket only after the whole ClientHello does not stop a flood that sends one. A shorter lifetime while the tickets are exhausted still delays clients, and brings back bug 156.
+
 **Tests.** `test_new_connection_replaces_the_oldest_one_without_a_signature` and `test_connections_whose_requests_were_accepted_are_not_replaced` in `coppicedb/tests/process/connections.rs`.
 `test_unfinished_requests_delay_no_connection_from_another_address` and `test_unfinished_requests_delay_no_connection_with_a_known_key` pass, and `test_unfinished_requests_delay_no_connection_from_their_own_address` is expected to fail.

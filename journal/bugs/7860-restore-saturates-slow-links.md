@@ -18,7 +18,7 @@ The transactions of an incremental import count in the window, but keep their si
 | 300 Mbit/s with 12 s at 30 Mbit/s, 8, 250 MB | Failed writes, 84 elections (16 threads) | 19 s, 5 elections, no failed write, the slowest took 3.5 s |
 | 10 Gbit/s, 8, 250 MB | 2 to 3 s | 3 s |
 
-The causes of the remaining elections were not examined.
+The causes of the remaining elections were not examined. At 10 Gbit/s, three alternating restores of 500 MB on a busy machine took 7.0 to 7.9 s without the window, and 5.9 to 7.0 s with it.
 
 **Tests.** `test_import_fills_a_slow_link_and_keeps_its_queue_short` and `test_import_does_not_take_a_long_round_trip_for_congestion`.
 
