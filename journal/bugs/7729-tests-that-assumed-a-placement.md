@@ -34,5 +34,5 @@ The review named two further checks.
 Its last second was then 11 s after that group's last answer, and was rightly refused as uncertain. A first change let such a second be restored with `--allow-uncertain`. That weakened the test without a known cause, and is reverted.
 
 A trace of the frames showed that the write's reply had gone to a relay that had crashed 9 ms before. That is [bug 770](7770-reply-through-a-stopped-relay.md), which is older than those changes and now has its own test.
-The test was wrong to assume that a write in the first 20 ms of a crash is fast, since its outage must stay below 10 s. It now waits those 20 ms, within which the simulator reports every closed connection.
+The test was wrong to assume that a write in the first 20 ms of a crash is fast, since its outage must stay below 10 s. It then waited those 20 ms, within which the simulator reports every closed connection. The fix of that bug removed the wait.
 Its seed, its eight writes and its assertions are the original ones: each of the eight seconds is accepted without `--allow-uncertain`, and has exactly its items.

@@ -14,8 +14,6 @@ use futures::{FutureExt, future::RemoteHandle};
 
 /// The coordinator asks each group for the bounds of restore points this often.
 const GROUP_QUERY_INTERVAL: Duration = Duration::from_secs(1);
-/// The simulator reports the closed connections of a crashed process within this time.
-const MAX_RESET_DELAY: Duration = Duration::from_millis(20);
 
 fn build_time_to_live() -> TableChange {
     TableChange::SetTimeToLive { attribute_name: "revision".into(), is_enabled: true }
@@ -194,9 +192,6 @@ fn test_seconds_without_a_quorum_of_the_controller_are_restorable_after_a_restar
             let survivor = machines.remove(survivor_rank);
             let table_id = check.get_table_id(TABLE_NAME).await?;
             machines.iter().for_each(|&index| simulation.get_world().stop_process(index, Termination::Crash));
-            // A reply that is sent to a stopped relay costs a try's timeout (known issue 770), which would extend the
-            // outage beyond the 10 s in which its seconds are certain.
-            simulation.sleep_for(MAX_RESET_DELAY).await;
             let mut times = Vec::new();
             for hash_key in 0..8 {
                 let put = ItemAddress::new(table_id, hash_key, 0).build_put(0, 0, None);
