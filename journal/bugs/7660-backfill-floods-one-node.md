@@ -20,6 +20,7 @@ Deliveries take no credit. A backfill or a load queues at most 8 MiB in a group,
 | Before the upgrade is finalized | 72 MB | 0.4 s | 1.9 s |
 
 `crates/router/tests/scripted/deliveries.rs` covers the allowance, the retries and the credits. Its first test replaces the expected failure of this bug, which counted every request as a full payload.
+`crates/node/tests/cluster/backfills.rs` covers the length of a backfill's queue, and its rate beside a store that is behind.
 The simulator varies the allowance, so that its small deliveries need grants too.
 
 **Cost.** A delivery beyond the allowance takes one more round trip. Reservations need format version 10.

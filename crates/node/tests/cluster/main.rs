@@ -2,6 +2,7 @@
 
 mod abandoned_tries;
 mod admin_tables;
+mod backfills;
 mod bandwidth;
 mod bulk;
 mod calls;
