@@ -23,4 +23,8 @@ Deliveries take no credit. A backfill or a load queues at most 8 MiB in a group,
 `crates/node/tests/cluster/backfills.rs` covers the length of a backfill's queue, and its rate beside a store that is behind.
 The simulator varies the allowance, so that its small deliveries need grants too.
 
+**On real processes,** 24 nodes with `--memory 256MB` peaked at 176 MiB while they indexed 600 MB. With 300 MB under a memory limit, none was killed. The original 1,000 MB were not run again.
+Twenty indexes that were added at once on three such nodes took 220 and 234 MiB and failed no write to another table. Before the fix they took 364 MiB and failed 2 of 53.
+
 **Cost.** A delivery beyond the allowance takes one more round trip. Reservations need format version 10.
+A backfill waits for slow stores. Beside one disk that could not keep up with the clients, 100 MB took 45 s, 60 s and over 60 s in three runs, and 35 s in one before the fix.

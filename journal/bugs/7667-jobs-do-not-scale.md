@@ -13,4 +13,6 @@
 **Test.** `test_backfill_is_charged_only_to_the_node_that_reads_the_items` was the expected failure. `test_parts_are_checked_concurrently_and_report_their_progress` covers the command,
 and a test in `tests/clients/test_boto3_indexes.py` requires that its parts count each item and each entry once.
 
-**What remains.** All reads of `check-index` pass through its endpoint, so its rate is that of one gateway unless the endpoint is a load balancer.
+**Result.** The same 24 nodes fill 41 MB/s. [On separate machines](../decisions/1201-an-index-and-a-stream-under-load.md), 24 nodes fill twice as fast as six.
+
+**What remains.** A backfill has one page in flight for each of at most 256 ranges, so round trips and its slowest range limit it. All reads of `check-index` pass through its endpoint, so its rate is that of one gateway unless the endpoint is a load balancer.

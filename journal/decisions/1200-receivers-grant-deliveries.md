@@ -27,3 +27,6 @@ Only the third was built. The others were rejected by calculation.
 
 Grants alone still failed 7 of 312 writes to another table while 20 indexes were filled on three nodes with `--memory 256MB`, because the write buffers filled up. The pages of a backfill are writes too,
 so they now yield as its deliveries do, and their queues are limited by the shard's memory.
+
+The first version let every delivery to a backfilling index yield, although clients' changes are in the same queue. Beside a store that stays behind, they would have filled the queue until the table's writes were refused, and stopped the backfill.
+That was found by reading, after the independent test of this fix had reported a slow backfill beside a slow disk. A sender now marks its reservations as urgent once its queue is longer than a backfill makes it, and a backfill keeps one page a second in each group.

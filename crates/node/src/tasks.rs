@@ -82,7 +82,12 @@ impl Node {
                 let queues = self
                     .iterate_partition_leaders()
                     .flat_map(|(group_id, _, leader)| leader.iterate_feed_queues().map(move |state| (group_id, state)));
-                self.respond_to_job(token, JobResponse::FeedQueues(queues.collect()));
+                let queues: Vec<_> = queues.collect();
+                // A backfill or a load alone stops at half of this size.
+                let max_bytes = 2 * self.groups.get_config().max_fill_backlog_bytes;
+                let long_queues = queues.iter().filter(|(_, state)| state.size_bytes > max_bytes);
+                self.router.set_urgent_feeds(long_queues.map(|(_, state)| state.feed_id).collect());
+                self.respond_to_job(token, JobResponse::FeedQueues(queues));
             }
             JobRequest::FindOwners(keys) => {
                 let routes = self.router.get_routes();

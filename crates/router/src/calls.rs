@@ -145,6 +145,8 @@ pub(crate) struct Calls {
     pub query_timeouts: QueryTimeouts,
     pub slow_calls: SlowCalls,
     pub completions: VecDeque<Completion>,
+    /// See [`crate::Router::set_urgent_feeds`].
+    pub urgent_feed_ids: Vec<TableId>,
     pub retry_count: u64,
     pub late_reply_count: u64,
     pub follower_read_count: u64,
@@ -173,6 +175,7 @@ impl Calls {
             query_timeouts: QueryTimeouts::default(),
             slow_calls: SlowCalls::default(),
             completions: VecDeque::new(),
+            urgent_feed_ids: Vec::new(),
             retry_count: 0,
             late_reply_count: 0,
             follower_read_count: 0,
@@ -518,8 +521,10 @@ impl Calls {
             if delivery_try.is_none() {
                 return self.delay_call(context, index, GroupError::NotReady);
             }
-            reservation = (delivery_try == Some(DeliveryTry::Reservation))
-                .then(|| GroupRequest::Feed(Box::new(FeedRequest::ReserveDelivery { feed_id, size_bytes })));
+            reservation = (delivery_try == Some(DeliveryTry::Reservation)).then(|| {
+                let is_urgent = self.urgent_feed_ids.contains(&feed_id);
+                GroupRequest::Feed(Box::new(FeedRequest::ReserveDelivery { feed_id, size_bytes, is_urgent }))
+            });
         }
         self.last_sequence += 1;
         let try_id = TryId { call_index: index, sequence: self.last_sequence };

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use std::time::Duration;
 
 /// The first format version that has [`coppicedb_protocol::FeedRequest::ReserveDelivery`].
-const RESERVATION_FORMAT_VERSION: u32 = 10;
+pub const RESERVATION_FORMAT_VERSION: u32 = 10;
 /// After a node has refused a delivery, each further one needs a reservation for this long.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(100);
 

@@ -27,6 +27,7 @@ mod router;
 mod scan;
 mod slow_calls;
 
+pub use deliveries::RESERVATION_FORMAT_VERSION;
 pub use interface::*;
 pub use route_cache::RouteCache;
 pub use router::Router;

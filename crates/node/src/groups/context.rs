@@ -11,7 +11,7 @@ use coppicedb_protocol::{
     MAX_CLEANUP_DELAY, MonotonicTime, NodeId, Overload,
 };
 use coppicedb_replica::{BarrierToken, ReplicaHost};
-use coppicedb_router::{RouteCache, TryId};
+use coppicedb_router::{RESERVATION_FORMAT_VERSION, RouteCache, TryId};
 use std::time::Duration;
 
 /// The most cached routes that are added to a redirect, beside those of the request's own keys.
@@ -64,14 +64,16 @@ impl WriteAdmission<'_> {
         self.budget.admit_fill_step(step, size_bytes, member_ids, is_behind, self.now)
     }
 
-    fn admit_delivery(&mut self, (feed_id, group_id): Destination, size_bytes: u64) -> bool {
+    fn admit_delivery(&mut self, (feed_id, group_id): Destination, size_bytes: u64, is_urgent: bool) -> bool {
         // The group's leader decides which records of a stream a full disk takes.
         if self.host.lacks_space(group_id) {
             return self.map.feeds.get_feed(feed_id).is_some_and(|feed| feed.get_stream().is_some());
         }
         let is_saturated = self.host.is_backlogged(group_id) || self.host.get_storage().get_health().is_backlogged;
         !is_saturated
-            && (!self.map.is_feed_loading(feed_id) || self.admit_fill_step(FillStep::Delivery, group_id, size_bytes))
+            && (is_urgent
+                || !self.map.is_feed_loading(feed_id)
+                || self.admit_fill_step(FillStep::Delivery, group_id, size_bytes))
     }
 }
 
@@ -88,8 +90,10 @@ impl GroupContext<'_> {
         request: &GroupRequest,
     ) -> Result<(), GroupError> {
         let Some((feed_id, size_bytes)) = request.measure_delivery() else { return Ok(()) };
+        // Without reservations, a sender cannot say that a delivery is urgent.
+        let is_urgent = self.host.get_storage().get_format_versions().active < RESERVATION_FORMAT_VERSION;
         let (delivery_window, mut admission) = self.split_admission();
-        let can_write = || admission.admit_delivery((feed_id, requester.group_id), size_bytes);
+        let can_write = || admission.admit_delivery((feed_id, requester.group_id), size_bytes, is_urgent);
         requester.delivery_charge = Some(delivery_window.admit_delivery(requester, feed_id, size_bytes, can_write)?);
         Ok(())
     }
@@ -102,7 +106,8 @@ impl GroupContext<'_> {
         loop {
             let now = self.now;
             let (delivery_window, mut admission) = self.split_admission();
-            let can_write = |destination, size_bytes| admission.admit_delivery(destination, size_bytes);
+            let can_write =
+                |destination, size_bytes, is_urgent| admission.admit_delivery(destination, size_bytes, is_urgent);
             let Some(requester) = delivery_window.grant_reservation(now, can_write) else { return };
             self.send_reply(requester, Ok(GroupResponse::Feed(Box::new(FeedResponse::Done))));
         }

@@ -30,6 +30,9 @@ const MAX_RESERVATION_COUNT: usize = 8_192;
 /// A feed, and the group that owns the delivered keys.
 pub(crate) type Destination = (TableId, GroupId);
 
+/// A destination, and whether the reservations are urgent.
+type QueueId = (Destination, bool);
+
 /// The part of the window that one delivery holds.
 #[derive(Clone, Copy)]
 pub(crate) struct DeliveryCharge {
@@ -56,10 +59,10 @@ pub(crate) struct DeliveryWindow {
     /// The grants whose values have not arrived, by the sender's node and call.
     grants: FxHashMap<(NodeId, usize), DeliveryCharge>,
     /// Each queue is ordered by the deadline of the call, which a repeated reservation keeps. No queue is empty.
-    queues: BTreeMap<Destination, BTreeMap<(MonotonicTime, u64), Reservation>>,
+    queues: BTreeMap<QueueId, BTreeMap<(MonotonicTime, u64), Reservation>>,
     reservation_count: usize,
     last_ordinal: u64,
-    last_destination: Option<Destination>,
+    last_queue_id: Option<QueueId>,
     /// When a delivery was last answered within the target, or the window last shrank.
     adjusted_at: MonotonicTime,
     next_check_at: MonotonicTime,
@@ -95,6 +98,7 @@ impl DeliveryWindow {
         requester: Requester,
         feed_id: TableId,
         size_bytes: u64,
+        is_urgent: bool,
         deadline: MonotonicTime,
         now: MonotonicTime,
     ) -> Result<(), GroupError> {
@@ -106,35 +110,38 @@ impl DeliveryWindow {
         // A peer can name any size.
         let size_bytes = size_bytes.clamp(1, u32::MAX.into());
         let reservation = Reservation { requester, size_bytes, expires_at: now + RESERVATION_TIMEOUT };
-        let queue = self.queues.entry((feed_id, requester.group_id)).or_default();
+        let queue = self.queues.entry(((feed_id, requester.group_id), is_urgent)).or_default();
         queue.insert((deadline, self.last_ordinal), reservation);
         Ok(())
     }
 
-    /// Grants the next reservation that fits and for whose destination and size `can_write` holds, and returns its
+    /// Grants the next reservation that fits and for whose destination, size and urgency `can_write` holds, and returns its
     /// requester. One destination gets about half of the window, so a group that does not commit blocks no other.
     pub fn grant_reservation(
         &mut self,
         now: MonotonicTime,
-        mut can_write: impl FnMut(Destination, u64) -> bool,
+        mut can_write: impl FnMut(Destination, u64, bool) -> bool,
     ) -> Option<Requester> {
         self.next_poll_at = now + POLL_INTERVAL;
         if self.reservation_count == 0 || self.granted_bytes >= self.window_bytes {
             return None;
         }
-        let is_later = |(destination, _): &(&Destination, _)| Some(**destination) > self.last_destination;
+        let is_later = |(queue_id, _): &(&QueueId, _)| Some(**queue_id) > self.last_queue_id;
         let mut queues = self.queues.iter().filter(is_later).chain(self.queues.iter().filter(|entry| !is_later(entry)));
-        let (&destination, _) = queues.find(|&(&destination, queue)| {
+        let (&queue_id, _) = queues.find(|&(&(destination, is_urgent), queue)| {
             self.bytes_by_destination.get(&destination).unwrap_or(&0) + self.granted_bytes < self.window_bytes
-                && queue.values().next().is_some_and(|reservation| can_write(destination, reservation.size_bytes))
+                && queue
+                    .values()
+                    .next()
+                    .is_some_and(|reservation| can_write(destination, reservation.size_bytes, is_urgent))
         })?;
-        let queue = self.queues.get_mut(&destination)?;
+        let (queue, (destination, _)) = (self.queues.get_mut(&queue_id)?, queue_id);
         let (_, Reservation { requester, size_bytes, .. }) = queue.pop_first()?;
         if queue.is_empty() {
-            self.queues.remove(&destination);
+            self.queues.remove(&queue_id);
         }
         self.reservation_count -= 1;
-        self.last_destination = Some(destination);
+        self.last_queue_id = Some(queue_id);
         self.granted_bytes += size_bytes;
         *self.bytes_by_destination.entry(destination).or_default() += size_bytes;
         let charge = DeliveryCharge { destination, size_bytes, granted_at: Some(now) };
@@ -155,7 +162,7 @@ impl DeliveryWindow {
         for (_, charge) in Vec::from_iter(self.grants.extract_if(|_, charge| is_expired(charge))) {
             self.release_bytes(charge);
         }
-        self.queues.retain(|&(_, group_id), queue| {
+        self.queues.retain(|&((_, group_id), _), queue| {
             let expired = queue.extract_if(.., |_, reservation| now >= reservation.expires_at);
             refusals.extend(expired.map(|(_, reservation)| (reservation.requester, create_refusal(group_id))));
             !queue.is_empty()

@@ -91,6 +91,10 @@ impl LedGroups {
         }
     }
 
+    pub fn get_config(&self) -> &PartitionConfig {
+        &self.config
+    }
+
     pub fn get_counters(&self) -> &PartitionCounters {
         &self.executor.counters
     }
@@ -299,10 +303,12 @@ impl LedGroups {
             return context.send_reply(requester, Err(error));
         }
         if let GroupRequest::Feed(request) = &request
-            && let FeedRequest::ReserveDelivery { feed_id, size_bytes } = **request
+            && let FeedRequest::ReserveDelivery { feed_id, size_bytes, is_urgent } = **request
         {
             let window = &mut context.peers.delivery_window;
-            if let Err(error) = window.push_reservation(requester, feed_id, size_bytes, deadline, context.now) {
+            if let Err(error) =
+                window.push_reservation(requester, feed_id, size_bytes, is_urgent, deadline, context.now)
+            {
                 context.send_reply(requester, Err(error));
             }
             return;

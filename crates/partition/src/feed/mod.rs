@@ -58,6 +58,8 @@ pub(crate) struct Feeds {
     /// The scans of the feeds take turns, and that of this feed or a later one is next.
     scanned_feed_id: TableId,
     pub(crate) next_scan_at: MonotonicTime,
+    /// From then on, a page of a backfill does not wait for the receivers of earlier pages.
+    pub(crate) page_due_at: MonotonicTime,
     watermarks: BTreeMap<TableId, Watermarks>,
     /// The time of the latest mark, by the rank of its sender.
     mark_times: BTreeMap<u8, MonotonicTime>,
@@ -84,6 +86,7 @@ impl Feeds {
             next_scan_at: MonotonicTime::default(),
             watermarks: BTreeMap::new(),
             mark_times: BTreeMap::new(),
+            page_due_at: MonotonicTime::default(),
             full_disk_marked_at: None,
             awaited_at: None,
             stream_ids: Vec::new(),

@@ -23,6 +23,8 @@ use coppicedb_protocol::{
 const MAX_RECENT_LAG_NS: u64 = 5_000_000_000;
 /// The ranges of one [`FeedResponse::OwnedRanges`], which have at most about 1.5 MB of keys.
 const MAX_CONFIRMED_RANGE_COUNT: usize = 256;
+/// A backfill keeps this pace while clients' changes keep its queue above `max_fill_backlog_bytes`.
+const MAX_PAGE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Executes one try of a [`FeedRequest`].
 pub(super) struct FeedExecutor<'a> {
@@ -225,9 +227,15 @@ impl<'a> FeedExecutor<'a> {
             feed.filter(|feed| feed.start.sequence.is_some() && matches!(feed.definition.schema, FeedSchema::Index(_)));
         let feed = feed.ok_or(BlockReason::Refusal(GroupError::NotReady))?;
         self.group.check_ownership(context, [&range.start], Purpose::Access)?;
-        if context.is_storage_saturated || self.group.is_fill_throttled(map, &range.start) {
+        let is_throttled = if context.now < self.group.feeds.page_due_at {
+            self.group.is_fill_throttled(map, &range.start)
+        } else {
+            self.group.is_bulk_load_throttled(map, &range.start)
+        };
+        if context.is_storage_saturated || is_throttled {
             return Err(RETRY_LATER);
         }
+        self.group.feeds.page_due_at = context.now + MAX_PAGE_INTERVAL;
         let (next_key, items) = self.group.read_stored_page(context, range)?;
         let sequence = self.group.state.issue_timestamp(context);
         let origin = self.group.build_origin(context, sequence, sequence, ChangeCause::Write);

@@ -127,8 +127,9 @@ pub enum FeedRequest {
     /// of an earlier map. Since format version 10. Answered by `OwnedRanges`.
     ConfirmFeeds { range: KeyRange, map_version: u64 },
     /// Waits until the leader's node has room for an `Apply` of the same call, with the [given size](Self::measure_delivery).
-    /// Since format version 10. Answered by `Done`.
-    ReserveDelivery { feed_id: TableId, size_bytes: u64 },
+    /// `is_urgent` if clients' changes have filled the sender's queue, so that the delivery must not yield as a
+    /// backfill's does. Since format version 10. Answered by `Done`.
+    ReserveDelivery { feed_id: TableId, size_bytes: u64, is_urgent: bool },
     /// Like `Mark`, with only the watermarks that the group needs. Since format version 10. Answered by `DetailedMark`.
     MarkFeeds {
         rank: u8,

@@ -275,6 +275,11 @@ impl Router {
         self.max_obsolete_deadline = Some(now + coppicedb_protocol::REQUEST_TIMEOUT);
     }
 
+    /// Sets the feeds whose [reservations](coppicedb_protocol::FeedRequest::ReserveDelivery) are urgent.
+    pub fn set_urgent_feeds(&mut self, feed_ids: Vec<coppicedb_model::TableId>) {
+        self.calls.urgent_feed_ids = feed_ids;
+    }
+
     /// Adapts to a new cluster map.
     pub fn apply_map(&mut self, map: &ClusterMap, now: MonotonicTime) {
         self.calls.routes.purge_tables(map);
