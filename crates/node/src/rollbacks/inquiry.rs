@@ -153,6 +153,18 @@ impl Inquiry {
             .current_peers
             .iter()
             .any(|id| context.can_check_peer(*id) && context.replica_peers.contains(id) && !is_rolled_back(id));
+        // A voter of which this node has no stamp cannot show that it is current, and can be the rest of a rollback too.
+        let has_answer = self.current_peers.iter().any(|id| context.can_check_peer(*id) && !is_rolled_back(id));
+        let is_unchecked = |id: &NodeId| {
+            let process_id = context.get_process_id(*id);
+            context.is_member(*id) && process_id != context.get_process_id(context.own_id) && !is_suspect(id)
+        };
+        let unchecked_groups =
+            groups.clone().filter(|voters| voters.iter().all(|id| is_suspect(id) || is_unchecked(id)));
+        let unchecked_processes = context.list_processes(unchecked_groups.flatten().copied().filter(is_unchecked));
+        if !has_answer && !unchecked_processes.is_empty() && rolled_back_count + silent_processes.len() > 1 {
+            return InquiryVerdict::Undecided(Vec::from_iter(&silent_processes | &unchecked_processes));
+        }
         let is_repairable = if groups.any(|voters| voters.iter().all(is_suspect)) {
             // An old disk can name voters that have long been down, and that the current groups no longer have.
             let has_waited = context.now - self.started_at >= SILENT_VOTER_TIMEOUT;
@@ -170,5 +182,57 @@ impl Inquiry {
         } else {
             InquiryVerdict::Undecided(Vec::from_iter(silent_processes))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coppicedb_protocol::NodeRecord;
+
+    /// Node 1 has stamps of `checked_ids` only. Each rolled-back peer has a group with it, and one with nodes 4 and 5.
+    fn compute_verdict(checked_ids: &[u64], rolled_back_ids: &[u64], current_ids: &[u64]) -> InquiryVerdict {
+        let now = MonotonicTime::default();
+        let (mut map, mut lineage, mut inquiry) = (ClusterMap::default(), DiskLineage::default(), Inquiry::new(now));
+        map.nodes.extend((1..=5).map(|id| (NodeId(id), NodeRecord::from_id(NodeId(id)))));
+        for &id in checked_ids {
+            lineage.observe_stamp(NodeId(id), DiskLineage::default().advance_counter(id, true));
+        }
+        for &id in rolled_back_ids {
+            let peer = RolledBackPeer {
+                incarnation: 0,
+                lost_counter: 1,
+                has_new_history: false,
+                is_lost_before_history: false,
+                groups: [[1, 2, 3], [id, 4, 5]].map(|voters| voters.map(NodeId).to_vec()).to_vec(),
+                led_groups: Vec::new(),
+                removed_ids: Vec::new(),
+                answered_at: now,
+            };
+            inquiry.rolled_back_peers.insert(NodeId(id), peer);
+        }
+        inquiry.current_peers.extend(current_ids.iter().copied().map(NodeId));
+        inquiry.compute_verdict(&InquiryContext {
+            now,
+            map: &map,
+            lineage: &lineage,
+            own_id: NodeId(1),
+            removed_ids: BTreeSet::new(),
+            replica_peers: [NodeId(2), NodeId(3)].into(),
+            is_controller_reachable: false,
+        })
+    }
+
+    #[test]
+    fn test_voter_without_a_stamp_does_not_count_as_current() {
+        let wait_for = |ids: &[u64]| InquiryVerdict::Undecided(ids.iter().copied().map(NodeId).collect());
+        assert_eq!(compute_verdict(&[2, 3, 4], &[2, 3, 4], &[]), wait_for(&[5]));
+        assert_eq!(compute_verdict(&[2, 3], &[2], &[]), wait_for(&[3, 4, 5]));
+    }
+
+    #[test]
+    fn test_one_current_peer_suffices_beside_voters_without_a_stamp() {
+        assert_eq!(compute_verdict(&[2, 3], &[2], &[3]), InquiryVerdict::Repairable);
+        assert_eq!(compute_verdict(&[2, 3, 4], &[2, 3], &[4]), InquiryVerdict::Repairable);
     }
 }
