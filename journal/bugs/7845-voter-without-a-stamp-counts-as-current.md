@@ -13,3 +13,4 @@ By reading, a shard with stamps of only two processes did the same at the first 
 **Cost.** A shard whose stamped peers are all restored or down waits until one of them answers or is repaired by others. If two or more disks were restored at once and it has stamps of no other process, that can need `remove-node` or `--accept-mixed-disks`.
 
 **Tests.** `test_voter_without_a_stamp_does_not_count_as_current`, and the one after it for ordinary restores.
+On the build that showed it, the seed passes with this change alone.
