@@ -67,5 +67,6 @@ No node made more than 11 of the 128 promotions, where one had made 64, so the s
 
 ## The fault scenarios
 
-On 1588f416, the scenarios F1 to F4 held three times of three, and F7 kept 90% of its goodput at two and at five times the peak, once each. F5 made 23,600 to 24,800 commits/s with skewed clocks, against a target of 25,000.
-F8 held once for a slow processor, and six times for a saturated link at 62adc4d7. Its other kinds of slowness were not run again.
+On 1588f416, the targets for a split under load, for the spreading of a hot range, for stale routes and for the time in doubt held three times of three. Goodput was 90% at two and at five times the peak, once each.
+A hot item made 23,600 to 24,800 commits/s with skewed clocks, against a target of 25,000.
+The target for one slow node of five held once for a slow processor, and six times for a saturated link at 62adc4d7. The other kinds of slowness were not run again.
