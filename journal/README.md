@@ -373,6 +373,15 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1171](decisions/1171-the-final-speed-measurements.md) The final speed measurements
 - [1180](decisions/1180-what-a-stream-of-both-images-costs.md) What a stream of both images costs the recommended cluster
 
+## The limits of memory and load
+
+- [1200](decisions/1200-receivers-grant-deliveries.md) Receivers grant the bytes of deliveries
+- [1201](decisions/1201-an-index-and-a-stream-under-load.md) Adding an index and a stream under load, on 24 machines
+- [1210](decisions/1210-deliveries-and-rounds-for-each-group.md) Deliveries and rounds for each group
+- [1220](decisions/1220-memory-of-commits.md) The memory of commits
+- [1221](decisions/1221-jobs-under-a-memory-limit.md) The main job beside all other jobs, under a memory limit
+- [1230](decisions/1230-windows-for-hot-items.md) Windows for hot items
+
 ## Bugs
 
 Each has its finder, its cause, its fix or the reason for none, and its test. The [known issues](../docs/reference/known-issues.md) list those that are open.
@@ -800,3 +809,15 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [792](bugs/7792-repair-waits-although-the-zone-has-space.md) A repair waits for one volume with enough space, although its zone has plenty
 - [670](bugs/7670-rotating-clients-follow-a-saturated-node.md) Clients that rotate over all nodes fall to the pace of a saturated one
 - [793](bugs/7793-lost-tables-test-met-a-merge-in-each-setup.md) The test of lost table files met a merge in each of its setups
+- [810](bugs/7810-unavailable-shard-stops-its-stream.md) An unavailable shard stops the other shards of its stream
+- [830](bugs/7830-light-writes-wait-for-the-backlog.md) A store refused every write for minutes after a burst
+- [840](bugs/7840-start-time-skips-an-expired-parent.md) `AT_TIMESTAMP` skipped the expired records of a parent shard
+- [841](bugs/7841-start-time-ignores-the-lead-of-sequences.md) `AT_TIMESTAMP` ignored the lead of the sequences
+- [842](bugs/7842-latest-on-a-shard-that-has-just-ended.md) `LATEST` on a shard that had just ended could miss a later write
+- [843](bugs/7843-haproxy-reports-an-applied-write-as-refused.md) Over HTTP/2, HAProxy reported an applied write as refused
+- [844](bugs/7844-removed-node-vouches-for-an-old-disk.md) A removed node that kept running vouches for an old disk
+- [845](bugs/7845-voter-without-a-stamp-counts-as-current.md) An omitted node repaired the restored ones, because a voter without a stamp counted as current
+- [860](bugs/7860-restore-saturates-slow-links.md) A restore over slow links took the leaders of all groups
+- [861](bugs/7861-indexed-restore-waits-silently.md) A restore of an indexed table waited silently beside an unavailable group
+- [862](bugs/7862-unknown-field-on-an-earlier-release.md) `recover-group --remaining-nodes` gave a parser's error through a node of release 0.2.0
+- [863](bugs/7863-unrecorded-history-revives-tokens.md) `restore --table` revived the expired tokens of a history that release 0.2.0 had replaced
