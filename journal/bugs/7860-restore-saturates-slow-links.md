@@ -22,4 +22,10 @@ The causes of the remaining elections were not examined. At 10 Gbit/s, three alt
 
 **Tests.** `test_import_fills_a_slow_link_and_keeps_its_queue_short` and `test_import_does_not_take_a_long_round_trip_for_congestion`.
 
-**What remains.** No command cancels a job. The window does not cover the reads of a backup.
+**A regression with large items.** The independent test of the fixes imported 20 MB of 40 KB items with a round trip of 70 ms. That took 59 s, against 8 s without the window.
+Only a chunk of up to 32 KB measured the least latency. Without one, the whole latency counted as a wait in queues, so the window stayed at one item for each commit.
+Until it has that measurement, the window now subtracts the latency of the latest chunk that started with no other in flight, up to 250 ms. That value is not doubled, and it does not let the window double in a round trip,
+because it can be the time that a slow link takes for one item. The same import then took 14.5 s, in one run on a busy machine.
+`test_import_of_large_items_does_not_take_a_long_round_trip_for_congestion` fails without this, and `test_import_of_large_items_keeps_the_queue_of_a_slow_link_short` checks the opposite case.
+
+**What remains.** If every item exceeds 32 KB and a commit takes over 350 ms, the window still holds one item. No command cancels a job. The window does not cover the reads of a backup.

@@ -30,6 +30,9 @@ struct WindowState {
     in_flight_bytes: u64,
     /// The least latency of a chunk of up to [`MIN_LIMIT_BYTES`], which is the time of a commit without queues.
     base_latency: Option<Duration>,
+    /// The latency of the latest chunk that started with no other in flight, up to [`MAX_BASE_LATENCY`]. It replaces
+    /// `base_latency` while every chunk is too large to measure that.
+    unqueued_latency: Duration,
     /// A chunk that started before this time says nothing about the present limit.
     reduced_at: Duration,
     last_chunk_ended_at: Duration,
@@ -41,28 +44,35 @@ impl WindowState {
     /// Returns the greatest size of a chunk that starts at `now`, or `None` if it must wait.
     fn find_chunk_bytes(&mut self, now: Duration) -> Option<u64> {
         if self.in_flight_bytes == 0 && (self.limit_bytes == 0 || now > self.last_chunk_ended_at + IDLE_TIMEOUT) {
-            (self.limit_bytes, self.base_latency) = (MIN_LIMIT_BYTES, None);
+            (self.limit_bytes, self.base_latency, self.unqueued_latency) = (MIN_LIMIT_BYTES, None, Duration::ZERO);
         }
         (self.in_flight_bytes < self.limit_bytes).then_some(self.limit_bytes / CHUNK_DIVISOR)
     }
 
     /// Adapts the limit to a chunk that still counts in `in_flight_bytes`.
-    fn observe_chunk(&mut self, size_bytes: u64, started_at: Duration, now: Duration, is_acknowledged: bool) {
+    fn observe_chunk(&mut self, reservation: &Reservation, started_at: Duration, now: Duration, is_acknowledged: bool) {
+        let size_bytes = reservation.size_bytes;
         let latency = now.saturating_sub(started_at);
         self.last_chunk_ended_at = now;
         self.failure_count += u64::from(!is_acknowledged);
         if is_acknowledged && size_bytes <= MIN_LIMIT_BYTES {
             self.base_latency = Some(latency.min(self.base_latency.unwrap_or(MAX_BASE_LATENCY)));
         }
+        if is_acknowledged && reservation.is_unqueued {
+            self.unqueued_latency = latency.min(MAX_BASE_LATENCY);
+        }
         if started_at < self.reduced_at {
             return;
         }
         // The fastest chunk had a local leader. Any other takes a second round trip.
-        let queueing_delay = latency.saturating_sub(2 * self.base_latency.unwrap_or_default());
+        // `unqueued_latency` is not doubled, since it can be the time that a slow link takes for one large chunk.
+        let expected_latency = self.base_latency.map_or(self.unqueued_latency, |base_latency| 2 * base_latency);
+        let queueing_delay = latency.saturating_sub(expected_latency);
         if !is_acknowledged || queueing_delay > MAX_QUEUEING_DELAY {
             (self.limit_bytes, self.reduced_at) = (MIN_LIMIT_BYTES.max(self.limit_bytes / 2), now);
         } else if 2 * self.in_flight_bytes >= self.limit_bytes {
-            let divisor = if queueing_delay < FAST_GROWTH_DELAY { 1 } else { SLOW_GROWTH_DIVISOR };
+            let latency_without_base = if self.base_latency.is_some() { queueing_delay } else { latency };
+            let divisor = if latency_without_base < FAST_GROWTH_DELAY { 1 } else { SLOW_GROWTH_DIVISOR };
             self.limit_bytes += size_bytes / divisor;
         }
     }
@@ -82,6 +92,8 @@ impl LoadWindow {
 struct Reservation<'a> {
     window: &'a LoadWindow,
     size_bytes: u64,
+    /// No other chunk was in flight when this one started.
+    is_unqueued: bool,
 }
 
 impl Drop for Reservation<'_> {
@@ -118,14 +130,15 @@ pub(crate) async fn send_within_window<T>(
             return Poll::Pending;
         };
         Poll::Ready(Ok(take_chunk(chunk_bytes).map(|(chunk, size_bytes)| {
+            let is_unqueued = state.in_flight_bytes == 0;
             state.in_flight_bytes += size_bytes;
-            (chunk, Reservation { window, size_bytes })
+            (chunk, Reservation { window, size_bytes, is_unqueued })
         })))
     });
     let Some((chunk, reservation)) = reservation.await? else { return Ok(()) };
     let started_at = host.read_monotonic_clock();
     let result = send_chunk(chunk).await;
     let is_acknowledged = !matches!(result, Err(BackupError::Transient(_)));
-    window.lock_state().observe_chunk(reservation.size_bytes, started_at, host.read_monotonic_clock(), is_acknowledged);
+    window.lock_state().observe_chunk(&reservation, started_at, host.read_monotonic_clock(), is_acknowledged);
     result
 }
