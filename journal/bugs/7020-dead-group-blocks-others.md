@@ -36,3 +36,6 @@ A write to a recreated table and the reuse of a deleted name still need every gr
 
 **Tests.** `node/tests/cluster/lost_ledger.rs`, `partition/tests/partition/revocations.rs`, `test_no_key_is_prepared_while_a_participant_lacks_a_quorum` and
 `test_intents_are_revoked_if_the_ledger_has_not_voted_or_gives_no_verdict`. `test_transaction_does_not_need_a_group_that_has_none_of_its_items` is expected to fail, for the first row above.
+
+**Delegated commits.** A transaction that has [delegated its commit](../decisions/1131-delegated-commits.md) to the group of a hot item cannot be revoked, so its other items stay locked while that group has no quorum.
+`test_delegated_transactions_unlock_their_other_items_after_a_quorum_loss` is expected to fail: 4 of its 40 crash times leave 28 of 40 items locked. Without delegation, none does.

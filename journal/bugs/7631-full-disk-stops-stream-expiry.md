@@ -60,6 +60,7 @@ After any other failure it first passes over the later records, which would have
 Without the fix, the stream kept its 301 MB for 90 s and all 10 other tables refused writes, in one run. With it, in three runs of which one had an archive, all tables accepted writes within 70 s and the stream had shrunk below 20 MB within 100 s.
 
 **Cost.** Each step waits for one retention period, so a long retention must still be shortened. If a group needs a disk that is already exhausted, its records stay queued until that disk gains space.
+`test_exhausted_disk_takes_the_overdue_record_that_holds_back_the_watermark` is expected to fail for that case.
 
 The tests are `test_oldest_queued_record_of_a_stream_is_delivered_to_a_full_disk`, which now waits until its record is overdue, `test_full_disk_takes_only_the_overdue_records_that_hold_back_the_watermark`,
 `test_full_owner_gets_the_oldest_records_of_queues_that_keep_growing`, `test_delivery_to_a_full_disk_is_not_retried`, `test_group_with_a_full_disk_asks_for_the_watermarks_of_streams` and `test_overdue_record_of_a_stream_passes_the_admission_of_a_full_node`.

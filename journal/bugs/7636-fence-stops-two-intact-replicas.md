@@ -43,6 +43,7 @@ A fenced member's acknowledgments still do not count, so it would have received 
 
 The tests are `test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members` and `test_one_of_two_fences_stays_until_a_quorum_has_an_entry_of_the_leaders_term`.
 The test of that message of `status` was removed with the message, since the wait no longer exists. A leader of release 0.2.0 still lifts no fence.
+That remainder has no test that is expected to fail. It is in the released program, and crate tests and the simulator run today's code with the old format.
 
 ## An interrupted boot made `trust-disk` refuse a current disk
 

@@ -85,3 +85,63 @@ fn test_transactions_that_their_item_can_serve_in_time_are_not_refused() {
     let outcome = run_clients(2 * commits_per_second as u32);
     assert_eq!(outcome.failure_count, 0, "outcome={outcome:?}");
 }
+
+/// Crashes a majority of the group of an indexed hot item while transactions are queued for it. Each of them also writes an
+/// item of a group that keeps its quorum. Returns how many of those items cannot be read 10 s later.
+fn count_locked_items_after_quorum_loss(is_delegation_enabled: bool, crash_delay: Duration) -> usize {
+    let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, config| {
+        if !is_delegation_enabled {
+            config.partition.min_delegation_queue_length = usize::MAX;
+        }
+    });
+    let hot_table = Table::create_table(&mut cluster);
+    deliveries::add_feed(&mut cluster, &hot_table, deliveries::create_index_change());
+    let ledger_id = cluster.get_node(0).get_map().tables[&coppicedb_model::TableId::LEDGER].root_group_id;
+    let ledger_indexes = known_issues::list_member_indexes(&mut cluster, ledger_id);
+    let mut lost_indexes = known_issues::list_member_indexes(&mut cluster, hot_table.0.root_group_id);
+    lost_indexes.sort_by_key(|index| ledger_indexes.contains(index));
+    lost_indexes.truncate(2);
+    let gateway = (0..7).find(|index| !lost_indexes.contains(index)).unwrap();
+    let create_available_table = |index: u32| {
+        let table = Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
+        let member_indexes = known_issues::list_member_indexes(&mut cluster, table.0.root_group_id);
+        lost_indexes.iter().any(|index| !member_indexes.contains(index)).then_some(table)
+    };
+    let other_table = (0..20).find_map(create_available_table).expect("every table's group would lose its quorum");
+    other_table.put_items(&mut cluster, gateway, 0..ITEM_COUNT, 0);
+    hot_table.put_items(&mut cluster, gateway, HOT_ID..HOT_ID + 1, 0);
+    cluster.advance_time(Duration::from_secs(5));
+
+    let mut hot_write = hot_table.create_write(HOT_ID, 0);
+    let update = Update::parse("ADD n :one", r#"{"id":{"N":"0"}}"#, r#"{":one":{"N":"1"}}"#).unwrap();
+    hot_write.action.kind = WriteKind::Update(update);
+    let submit_transaction = |id: u32| {
+        let writes = vec![other_table.create_write(id, 1), hot_write.clone()];
+        cluster.submit_request(gateway, hot_table.create_transaction(id.into(), writes))
+    };
+    let _tokens: Vec<u64> = (0..ITEM_COUNT).map(submit_transaction).collect();
+    cluster.advance_time(crash_delay);
+    lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
+    cluster.advance_time(Duration::from_secs(10));
+    let submit_read = |id| cluster.submit_request(gateway, ClientRequest::Read([other_table.build_key(id)].into(), 1));
+    let tokens: Vec<u64> = (0..ITEM_COUNT).map(submit_read).collect();
+    tokens.into_iter().filter(|&token| cluster.wait_for_response(token).is_err()).count()
+}
+
+/// Returns the locked items of 40 runs, whose crashes are 50 µs apart.
+fn list_locked_item_counts(is_delegation_enabled: bool) -> [usize; 40] {
+    let crash_delays = std::array::from_fn(|index| Duration::from_micros(50) * index as u32);
+    crash_delays.map(|crash_delay| count_locked_items_after_quorum_loss(is_delegation_enabled, crash_delay))
+}
+
+#[test]
+fn test_queued_transactions_without_a_delegation_unlock_their_other_items_after_a_quorum_loss() {
+    assert_eq!(list_locked_item_counts(false), [0; 40]);
+}
+
+/// A delegated attempt cannot be revoked.
+#[test]
+#[should_panic(expected = "known issue 20")]
+fn test_delegated_transactions_unlock_their_other_items_after_a_quorum_loss() {
+    assert_eq!(list_locked_item_counts(true), [0; 40], "known issue 20");
+}

@@ -242,6 +242,22 @@ fn test_full_disk_takes_only_the_overdue_records_that_hold_back_the_watermark() 
     assert!(try_full_disk_delivery(cluster, recent));
 }
 
+/// No later record of the stream can expire until this one is delivered.
+#[test]
+#[should_panic(expected = "known issue 631")]
+fn test_exhausted_disk_takes_the_overdue_record_that_holds_back_the_watermark() {
+    let cluster = &mut add_stream(None);
+    cluster.run_for(Duration::from_secs(60));
+    cluster.fill_disk(ROOT);
+    cluster.get_store(ROOT).is_disk_exhausted = true;
+    mark_group(cluster, ROOT, Timestamp(0), Timestamp(11_900_000_000));
+    let is_delivered = (0..60).any(|_| {
+        cluster.run_for(Duration::from_secs(1));
+        try_full_disk_delivery(cluster, Timestamp(12_000_000_000))
+    });
+    assert!(is_delivered, "known issue 631: the record is still refused after 60 s");
+}
+
 #[test]
 fn test_marks_on_a_full_disk_advance_rarely_and_stay_below_later_changes() {
     let cluster = &mut add_stream(None);
