@@ -35,6 +35,7 @@ Doing so throughout format version 9 was rejected, because it would bring bug 59
 The tests are `test_leader_replaces_a_fenced_voter_beside_a_member_whose_release_keeps_its_fences` and its neighbour.
 Seed 3000000047, which mixes releases, reported that replacement as the loss of a healthy voter. The group does have two voters until the snapshot has arrived, which is the cost of that choice.
 The check now counts a voter as lost if the leader has lifted its fence and another member has run the old release. In every other case, and so in all seeds of one release, it is unchanged.
+The independent test of this fix found that exemption too wide, because it outlasted the upgrade. It now ends when that member activates format version 10. It still covers the time between the member's upgrade and that activation, and relies on the leader's own list of lifted fences.
 
 **Five voters.** With two fenced members of which one returned, three intact replicas of five did not serve, since the fences were lifted together. At first `status` only named the silent member.
 The objection to lifting one fence was that the silent member could lead a later term, and give the returned one a forgotten entry. That ends once a quorum has an entry of the leader's term, because every later leader then has that entry.

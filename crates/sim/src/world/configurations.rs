@@ -18,7 +18,8 @@ const PERMANENT_FENCE_FORMAT_VERSION: u32 = 9;
 #[derive(Default)]
 pub(super) struct ConfigurationMonitor {
     groups: BTreeMap<GroupId, GroupHistory>,
-    /// The nodes that have run that release. A leader learns of an upgrade only with the next frame.
+    /// The nodes that have run that release, until they activate a later format version. A leader learns of an upgrade
+    /// only with the next frame.
     old_release_nodes: BTreeSet<NodeId>,
 }
 
@@ -96,8 +97,11 @@ impl ConfigurationMonitor {
     /// Checks the controller and the active data groups, if `node` leads them, after one of its turns.
     pub fn check_node(&mut self, node: &Node) -> Result<()> {
         let (map, host) = (node.get_map(), node.get_replica_host());
-        if host.get_storage().get_format_versions().latest <= PERMANENT_FENCE_FORMAT_VERSION {
+        let versions = host.get_storage().get_format_versions();
+        if versions.latest <= PERMANENT_FENCE_FORMAT_VERSION {
             self.old_release_nodes.insert(node.get_node_id());
+        } else if versions.active > PERMANENT_FENCE_FORMAT_VERSION {
+            self.old_release_nodes.remove(&node.get_node_id());
         }
         let controller_id = Some(GroupId::CONTROLLER).filter(|&id| host.is_leader(id));
         for group_id in node.iterate_partition_leaders().map(|(group_id, ..)| group_id).chain(controller_id) {
