@@ -11,6 +11,8 @@
 //!
 //! A leader that was elected after its latest fence need not wait for a silent member, once a quorum has an entry of its term.
 //! Every later leader has that entry, so a member that has made such a report can no longer receive a forgotten one.
+//!
+//! A fenced member can lead too, so its queries name the other fenced members until it has reported. It fences them first.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +21,7 @@ use raft::ProgressState;
 use super::Replica;
 use crate::context::{Context, NO_RECORD};
 use crate::identity::{LogPosition, ReplicaId};
-use crate::message::{Body, Report};
+use crate::message::{Body, Query, Report};
 
 /// The queries that a replica sends to the members that it has fenced.
 pub(super) struct FenceCheck {
@@ -95,9 +97,14 @@ impl Replica {
             return verified_ids;
         }
         let create_check = || FenceCheck { nonce: context.rng.u64(1..), reports: BTreeMap::new() };
-        let nonce = self.fence_check.get_or_insert_with(create_check).nonce;
-        for id in ids {
-            context.send_message(self.core.get_address(id), Body::create_query(nonce), NO_RECORD);
+        let check = self.fence_check.get_or_insert_with(create_check);
+        for &id in &ids {
+            // Release 0.2.0 would never lift these fences.
+            let needs_fences =
+                !check.reports.contains_key(&id) && !context.permanent_fence_nodes.contains(&id.get_node_id());
+            let absent_ids = ids.iter().copied().filter(|&other_id| needs_fences && other_id != id).collect();
+            let query = Query { nonce: check.nonce, absent_ids, ..Query::default() };
+            context.send_message(self.core.get_address(id), Body::Query(Box::new(query)), NO_RECORD);
         }
         Vec::new()
     }

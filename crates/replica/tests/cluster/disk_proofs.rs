@@ -508,6 +508,66 @@ fn test_one_of_two_fences_stays_until_a_quorum_has_an_entry_of_the_leaders_term(
     cluster.write_durably(GROUP);
 }
 
+/// Machines 0 and 1 are trusted with old disks. Machines 3 and 4 are absent then, and only machine 4 has the forgotten entries.
+/// Returns the cluster in which only machine 3 can be elected, and machines 2 to 4 are down.
+fn fence_two_members_by_a_wrong_claim() -> Cluster {
+    let mut cluster = create_cluster(5);
+    cluster.set_placement(GROUP, vec![0, 1, 2, 3, 4]);
+    cluster.verify_groups();
+    cluster.run_for(SECOND);
+    (2..4).for_each(|index| cluster.kill_process(index));
+    let images = [0, 1].map(|index| cluster.machines[index].disk.create_image());
+    for index in 0..20 {
+        let leader = cluster.find_leader(GROUP).unwrap();
+        let effect = Effect::Put { column: Column(9), key: vec![index].into(), value: "lost".into() };
+        cluster.get_host(leader).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.kill_process(4);
+    cluster.network.queue_filter = Some(|sender, _, message| sender != 3 && message.contains("Vote {"));
+    (0..2).for_each(|index| cluster.kill_process(index));
+    (0..2).for_each(|index| cluster.restore_disk(index, &images[index]));
+    reboot_machine(&mut cluster, 2);
+    cluster.run_for(2 * SECOND);
+    (0..2).for_each(|index| assert_eq!(cluster.get_host(index).trust_disk(), Ok(vec![GROUP])));
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    cluster.set_placement(GROUP, vec![3, 0, 1, 2, 4]);
+    cluster
+}
+
+#[test]
+fn test_fenced_member_that_leads_counts_no_member_with_another_history() {
+    let mut cluster = fence_two_members_by_a_wrong_claim();
+    cluster.start_machine(3);
+    cluster.write_durably(GROUP);
+    assert_eq!(cluster.find_leader(GROUP), Some(3));
+    cluster.network.queue_filter = None;
+    [2, 4].into_iter().for_each(|index| cluster.start_machine(index));
+    (0..40).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(4).get_statistics().installed_snapshot_count, 1);
+}
+
+/// Only the queries tell machine 3 of the other fence, and no vote waits for them.
+#[test]
+#[should_panic(expected = "known issue 864")]
+fn test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history() {
+    let mut cluster = fence_two_members_by_a_wrong_claim();
+    cluster.network.queue_filter = Some(|sender, receiver, message| {
+        (sender != 3 && message.contains("Vote {")) || (receiver == 3 && message.contains("Query("))
+    });
+    cluster.start_machine(3);
+    cluster.write_durably(GROUP);
+    assert_eq!(cluster.find_leader(GROUP), Some(3));
+    cluster.start_machine(4);
+    (0..40).for_each(|_| _ = cluster.write_durably(GROUP));
+    cluster.run_for(5 * SECOND);
+    let snapshot_count = cluster.get_host(4).get_statistics().installed_snapshot_count;
+    let is_voter = cluster.get_status(3, GROUP).unwrap().voters.len() == 5;
+    assert!(snapshot_count > 0 || !is_voter, "known issue 864: machine 4 is a voter with its own history");
+}
+
 #[test]
 fn test_follower_lifts_its_fence_before_it_leads() {
     let mut cluster = create_cluster(3);

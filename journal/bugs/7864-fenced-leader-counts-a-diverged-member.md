@@ -1,0 +1,20 @@
+# Bug 864: a fenced leader counted a member with another history
+
+**Found by** the independent test of the fixes of [bug 636](7636-fence-stops-two-intact-replicas.md). The build from before the latest of them has it too.
+
+**Symptom.** Two of the controller's five voters were trusted with old disks while M and S were absent. Only S had the forgotten entries. M returned and won the election, and then S returned.
+S stayed a voter on its own history, and `check-replicas` failed while `status` reported a healthy cluster.
+
+**Cause.** Only the members that answered the trusted replica stored the fences. M was absent, so as a leader it counted the acknowledgments of S.
+
+**Fix.** A replica asks each fenced member for its log at every tick. Until that member has reported, the query now names the other fenced members, and the receiver fences them durably before it answers.
+Every quorum has a member that stored the fences, so M learns of them within a tick of reaching it. No message has changed, and a group with one fenced member behaves as before.
+
+**Cost.** M removes a silent S, as the other leaders do.
+
+**Tests.** `test_fenced_member_that_leads_counts_no_member_with_another_history` times out without the fix. Without it, the finder's case on real nodes failed in 3 of 4 runs in which M led.
+With it, the case passed in 11 of 13 such runs, while three clusters of nine nodes shared four busy cores. In the other 2, the cluster was not healthy after the script's 12 s. Their logs were not kept, so their cause is unknown.
+With 40 s, the next 5 such runs passed. So did three runs with current disks.
+
+**What remains.** No vote waits for M's report, so M counts S if it is elected and reaches S before any query has arrived. `test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history` is expected to fail.
+Refusing that vote would close the gap, but was not tried. A member of release 0.2.0 is not told of the other fences, since it would never lift them.
