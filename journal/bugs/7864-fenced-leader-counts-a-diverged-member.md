@@ -14,7 +14,7 @@ Every quorum has a member that stored the fences, so M learns of them within a t
 
 **Tests.** `test_fenced_member_that_leads_counts_no_member_with_another_history` times out without the fix. Without it, the finder's case on real nodes failed in 3 of 4 runs in which M led.
 With it, the case passed in 11 of 13 such runs, while three clusters of nine nodes shared four busy cores. In the other 2, the cluster was not healthy after the script's 12 s. Their logs were not kept, so their cause is unknown.
-With 40 s, the next 5 such runs passed. So did three runs with current disks.
+With 40 s, the next 5 such runs passed, and then 8 more with 12 s. So did three runs with current disks.
 
 **What remains.** No vote waits for M's report, so M counts S if it is elected and reaches S before any query has arrived. `test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history` is expected to fail.
 Refusing that vote would close the gap, but was not tried. A member of release 0.2.0 is not told of the other fences, since it would never lift them.
