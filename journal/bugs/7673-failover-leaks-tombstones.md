@@ -21,7 +21,7 @@ A stored list was rejected, because it would add a write and a deletion to every
 **Cause.** A leaf saves its usage every 5 s or 1 MB, and a new leader took the saved value as exact. The errors of several failovers added up.
 
 **Fix.** From 10 s after its election on, a leader counts its leaves of up to 8 MB again, 8 MB every 5 s. A larger leaf is counted at its next split, or once it is that small.
-It keeps its error, at most 1/64 of the split size for each failover, if it migrates before that.
+It keeps its error, at most 1/64 of the split size for each failover, if it migrates before that. A small leaf did so too until [bug 813](7813-migration-cancels-a-recount.md) was fixed.
 
 The first version counted at once. Its scan then repaired a damaged value before the scrubber of `test_logged_write_replaces_a_value_that_is_damaged_on_every_replica` looked for it, and it competed with the requests that had waited for the election.
 

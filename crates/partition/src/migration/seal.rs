@@ -50,7 +50,7 @@ impl MigrationSource<'_> {
         let leaves = self.tree.retire_leaves(context.store, &route.range).into_iter().map(|leaf| MovedLeaf {
             write_rate: leaf.traffic.get_write_rate(),
             read_rate: leaf.traffic.get_read_rate(),
-            record: leaf.record,
+            record: leaf.into_migrated_record(),
         });
         let extracted = self.intents.extract_range(context.store, &route.range).into_iter();
         let (intents, prepare_times) =

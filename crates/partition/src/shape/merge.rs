@@ -102,8 +102,11 @@ fn merge_leaves(context: &mut LeaderContext<'_>, group: &mut Group, shape: LeafS
     // The merged leaf has been cold for as long as its parents, so it can merge or move again at once.
     let mut traffic = Traffic::new(context.now);
     traffic.warm_at = leaves.iter().map(|leaf| leaf.traffic.warm_at).max().unwrap_or(context.now);
+    let is_usage_inherited = leaves.iter().any(|leaf| leaf.is_usage_inherited);
     let parents: Vec<_> = leaves.into_iter().map(|leaf| leaf.record).collect();
     let generation = group.tree.create_leaf(context.store, &parents, shape, traffic);
+    let (_, leaf) = group.tree.leaves.get_mut(&range.start).expect("the merged leaf has just been created");
+    leaf.is_usage_inherited = is_usage_inherited;
     context.counters.merge_count += 1;
     let first_route = context.routes.find_route(&range.start);
     if parents.iter().any(|parent| context.routes.find_route(&parent.shape.range.start) != first_route) {

@@ -4,7 +4,7 @@ use super::select_split_limits;
 use super::split_key_scan::SplitKeyScan;
 use crate::config::PartitionConfig;
 use crate::timer::BACKGROUND_STEP_INTERVAL;
-use crate::tree::{Leaf, Tree, Usage};
+use crate::tree::{Leaf, LeafRecord, Tree, Usage};
 use coppicedb_model::Key;
 use coppicedb_protocol::{LeaderContext, MonotonicTime, PartitionId};
 use std::collections::BTreeSet;
@@ -43,6 +43,14 @@ pub(super) fn schedule_recounts(context: &LeaderContext<'_>, tree: &mut Tree) {
         if let Some(difference) = remaining_bytes.checked_sub(leaf.get_size_bytes().max(MIN_RECOUNT_BYTES)) {
             (remaining_bytes, leaf.record.shape.is_usage_estimated) = (difference, true);
         }
+    }
+}
+
+impl Leaf {
+    /// Returns the record for the destination of a migration, which takes over a recount that is still due.
+    pub(crate) fn into_migrated_record(mut self) -> LeafRecord {
+        self.record.shape.is_usage_estimated |= self.is_usage_inherited && self.get_size_bytes() <= MAX_RECOUNT_BYTES;
+        self.record
     }
 }
 

@@ -325,3 +325,28 @@ fn test_new_leader_counts_the_changes_that_its_predecessor_had_not_saved() {
     cluster.run_for(Duration::from_secs(20));
     assert_eq!(cluster.list_leaves(ROOT, TABLE).iter().map(|leaf| leaf.item_count).sum::<u64>(), 100);
 }
+
+#[test]
+fn test_leaf_that_migrates_before_its_recount_is_counted_by_its_destination() {
+    let cluster = &mut Cluster::new();
+    (0..100).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    cluster.fail_over(ROOT);
+    cluster.start_migration(&create_key("0", 0));
+    cluster.run_for(Duration::from_secs(20));
+    assert_eq!(cluster.list_leaves(OTHER, TABLE).iter().map(|leaf| leaf.item_count).collect::<Vec<_>>(), [100]);
+}
+
+#[test]
+fn test_leaves_that_merge_before_their_recount_are_counted() {
+    let config = PartitionConfig { merge_delay: Duration::from_secs(5), ..PartitionConfig::default() };
+    let cluster = &mut Cluster::with_config(config);
+    (0..50).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    let partition_id = cluster.list_leaves(ROOT, TABLE)[0].id;
+    cluster.send_command(ROOT, GroupCommand::Split { partition_id });
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.list_leaves(ROOT, TABLE).len(), 2);
+    (50..100).for_each(|index| cluster.write_item(create_put(&create_key(&index.to_string(), 0), 0)));
+    cluster.fail_over(ROOT);
+    cluster.run_for(Duration::from_secs(30));
+    assert_eq!(cluster.list_leaves(ROOT, TABLE).iter().map(|leaf| leaf.item_count).collect::<Vec<_>>(), [100]);
+}
