@@ -138,7 +138,8 @@ impl Controller {
         self.put_feed(FeedRecord { start: FeedBarrier { sequence, ..feed.start }, ..feed });
     }
 
-    /// Doubles the shards of each stream that has fewer than its settings or its traffic ask for.
+    /// Doubles the shards of each stream that has fewer than its settings or its traffic ask for. The parent shows no new
+    /// record until a barrier of all data groups has completed, so nothing starts while one of them has no leader.
     pub(super) fn reshard_streams(&mut self, context: &LeaderContext<'_>) {
         let mut feeds = self.list_generations(None);
         feeds.retain(|feed| feed.start.sequence.is_some() && feed.end.is_none());
@@ -147,13 +148,22 @@ impl Controller {
             return;
         }
         let loads = StreamLoad::sum_by_feed(self.observations.groups.values().map(|group| &group.load));
+        let can_complete_barrier = self
+            .state
+            .get_map()
+            .iterate_active_data_groups()
+            .all(|group| self.observations.groups.contains_key(&group.id));
         for feed in feeds {
             let source = self.state.get_map().tables.get(&feed.definition.table_id).cloned();
             let (Some(parent), Some(source)) = (feed.get_stream(), source) else { continue };
             let load = loads.get(&feed.id).copied().unwrap_or(StreamLoad { feed_id: feed.id, ..StreamLoad::default() });
             let is_due = self.shard_loads.record_load(context.now, load, parent.shard_count)
                 || parent.shard_count < source.settings.stream.min_shard_count;
-            if !is_due || parent.shard_count == MAX_STREAM_SHARD_COUNT || self.check_table_count(1, 1).is_err() {
+            if !is_due
+                || !can_complete_barrier
+                || parent.shard_count == MAX_STREAM_SHARD_COUNT
+                || self.check_table_count(1, 1).is_err()
+            {
                 continue;
             }
             let child = StreamSchema {

@@ -67,7 +67,7 @@ impl SimulatedFeedHost {
     }
 
     /// Sends `request` through a random gateway.
-    async fn call_group(&self, group_id: GroupId, request: GroupRequest) -> Option<GroupResponse> {
+    pub(super) async fn call_group(&self, group_id: GroupId, request: GroupRequest) -> Option<GroupResponse> {
         let call = ClientRequest::Job(Box::new(JobRequest::Call { group_id: Some(group_id), request }));
         match self.simulation.send_request(call, self.simulation.get_time() + REQUEST_TIMEOUT).await? {
             Ok(ClientResponse::Job(JobResponse::Call(result))) => result.ok(),

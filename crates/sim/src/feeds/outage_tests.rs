@@ -8,8 +8,8 @@ use coppicedb_controller::AdminRequest;
 use coppicedb_feed::{FeedConfig, FeedHost, IndexAddress, ShardCursor, ShardReader};
 use coppicedb_model::KeyRange;
 use coppicedb_protocol::{
-    CatalogRequest, CatalogResponse, ClusterSettings, FeedRecord, GroupId, StreamChange, StreamPosition, StreamSeries,
-    StreamViewType, TableRecord, TableSettings,
+    AttemptId, CatalogRequest, CatalogResponse, ClusterSettings, FeedRecord, GroupId, GroupRequest, GroupResponse,
+    NodeId, Prepare, StreamChange, StreamPosition, StreamSeries, StreamViewType, TableRecord, TableSettings, Vote,
 };
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
@@ -30,6 +30,8 @@ const MACHINE_COUNT: usize = 15;
 const ITEM_COUNT: u64 = 20;
 /// A request through a stopped gateway fails, so each check is repeated for this long.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+/// The controller notices a failure, and a change of the map reaches all nodes, within this time.
+const DETECTION_DELAY: Duration = Duration::from_secs(10);
 
 struct OutageTest {
     simulation: Simulation,
@@ -118,8 +120,36 @@ impl OutageTest {
         ))
     }
 
-    /// Stops two members of one of `candidate_ids`. The controller, the table and `needed_ids` keep their quorums.
-    fn stop_group(&self, candidate_ids: BTreeSet<GroupId>, mut needed_ids: BTreeSet<GroupId>) -> Result<()> {
+    fn list_feed_owners(&self) -> BTreeSet<GroupId> {
+        let map = self.host.get_map();
+        map.feeds.iterate_table_feeds(self.table.id).flat_map(|feed| self.list_owners(&feed.id.get_range())).collect()
+    }
+
+    /// Creates tables without feeds until one satisfies `predicate`.
+    async fn create_matching_table(
+        &self,
+        prefix: &str,
+        predicate: impl Fn(&TableRecord) -> bool,
+    ) -> Result<TableRecord> {
+        for index in 0..4 * MACHINE_COUNT {
+            let (name, key_schema, call) = (format!("{prefix}{index}"), build_schema(), self.simulation.create_call());
+            let settings = TableSettings::default().into();
+            let request = CatalogRequest::Create { name, key_schema, settings, created_unix_ms: 0, call };
+            if let CatalogResponse::Table(table) = self.simulation.execute_catalog_call(request).await?
+                && predicate(&table)
+            {
+                return Ok(TableRecord::clone(&table));
+            }
+        }
+        bail!("no table with prefix={prefix} satisfies the predicate")
+    }
+
+    /// Returns two members of one of `candidate_ids`, without which the controller, the table and `needed_ids` have quorums.
+    fn select_members(
+        &self,
+        candidate_ids: BTreeSet<GroupId>,
+        mut needed_ids: BTreeSet<GroupId>,
+    ) -> Option<[NodeId; 2]> {
         needed_ids.extend([GroupId::CONTROLLER, self.table.root_group_id]);
         needed_ids.extend(self.list_owners(&self.table.id.get_range()));
         let map = self.host.get_map();
@@ -130,13 +160,18 @@ impl OutageTest {
             let members = &map.groups[id].members;
             2 * members.iter().filter(|member| pair.contains(*member)).count() < members.len()
         };
-        let pair =
-            pairs.find(|pair| needed_ids.iter().all(|id| has_quorum(id, pair))).context("no pair can be stopped")?;
-        for node_id in pair {
+        pairs.find(|pair| needed_ids.iter().all(|id| has_quorum(id, pair)))
+    }
+
+    /// Stops the machines of [`Self::select_members`], and returns them.
+    fn stop_group(&self, candidate_ids: BTreeSet<GroupId>, needed_ids: BTreeSet<GroupId>) -> Result<Vec<usize>> {
+        let mut machines = Vec::new();
+        for node_id in self.select_members(candidate_ids, needed_ids).context("no pair can be stopped")? {
             let machine = self.simulation.get_world().find_machine(node_id).context("a member has no machine")?;
             self.simulation.get_world().stop_process(machine, Termination::Crash);
+            machines.push(machine);
         }
-        Ok(())
+        Ok(machines)
     }
 
     async fn wait_until(&self, condition: impl AsyncFn() -> bool) -> bool {
@@ -187,6 +222,81 @@ fn test_stream_and_consistent_reads_go_on_while_an_unrelated_group_has_no_quorum
             let address = IndexAddress { feed_id: index.feed_id, root_group_id: test.table.root_group_id };
             let is_visible = test.wait_until(async || address.wait_for_writes(&test.host).await.is_ok()).await;
             ensure!(is_visible, "index={} serves no consistent read", index.name);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn test_resharding_is_deferred_while_an_unrelated_group_has_no_quorum() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        let group_ids = test.host.get_map().iterate_active_data_groups().map(|group| group.id).collect();
+        let machines = test.stop_group(group_ids, test.list_feed_owners())?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        test.simulation.request_shards(TABLE_NAME).await?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        test.write_items(1).await?;
+        for shard in record_counts {
+            ensure!(test.wait_for_new_records(shard).await, "shard={shard:?} lacks new records");
+        }
+        machines.into_iter().for_each(|machine| test.simulation.get_world().start_process(machine));
+        let has_end = async || {
+            test.host.get_map().feeds.get_feed(test.stream.id).is_some_and(|feed| feed.get_end_sequence().is_some())
+        };
+        ensure!(test.wait_until(has_end).await, "the stream is not resharded after the outage");
+        Ok(())
+    });
+}
+
+/// The barrier of a resharding needs every data group.
+#[test]
+#[should_panic(expected = "known issue 811")]
+fn test_stream_goes_on_if_its_resharding_begins_before_a_failure_is_detected() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        let group_ids = test.host.get_map().iterate_active_data_groups().map(|group| group.id).collect();
+        test.simulation.request_shards(TABLE_NAME).await?;
+        test.stop_group(group_ids, test.list_feed_owners())?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        test.write_items(1).await?;
+        let has_end =
+            test.host.get_map().feeds.get_feed(test.stream.id).is_some_and(|feed| feed.get_end_sequence().is_some());
+        let has_records = test.wait_for_new_records(record_counts[0]).await;
+        ensure!(has_end || has_records, "known issue 811: the parent neither ends nor shows new records");
+        Ok(())
+    });
+}
+
+/// A mark has one `closed` for all tables of a group.
+#[test]
+#[should_panic(expected = "known issue 812")]
+fn test_consistent_reads_go_on_while_a_transaction_on_another_table_is_in_doubt() {
+    run_test(async |test| {
+        let (root_group_id, needed_ids) = (test.table.root_group_id, test.list_feed_owners());
+        let other_table = test.create_matching_table("other", |table| table.root_group_id == root_group_id).await?;
+        let can_stop =
+            |table: &TableRecord| test.select_members([table.root_group_id].into(), needed_ids.clone()).is_some();
+        let remote_table = test.create_matching_table("remote", can_stop).await?;
+        test.simulation.change_stream(&other_table.name, StreamChange::Enable(StreamViewType::KeysOnly)).await?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        let attempt = AttemptId { time: test.host.fetch_highest_sequence().await, node_id: test.host.get_node_id() };
+        let prepare = Prepare {
+            attempt,
+            priority: attempt,
+            ledger_key: ItemAddress::new(remote_table.id, 0, 0).build_key(),
+            ledger_write: None,
+            writes: vec![ItemAddress::new(other_table.id, 0, 0).build_put(0, 0, None)],
+            read_lock_timeout: None,
+        };
+        let vote = test.host.call_group(root_group_id, GroupRequest::Prepare(prepare)).await;
+        ensure!(matches!(vote, Some(GroupResponse::Vote(Vote::Yes(_)))), "vote={vote:?}");
+        test.stop_group([remote_table.root_group_id].into(), needed_ids)?;
+        test.write_items(1).await?;
+        for index in &test.table.settings.indexes {
+            let address = IndexAddress { feed_id: index.feed_id, root_group_id };
+            let is_visible = test.wait_until(async || address.wait_for_writes(&test.host).await.is_ok()).await;
+            ensure!(is_visible, "known issue 812: index={} serves no consistent read", index.name);
         }
         Ok(())
     });
