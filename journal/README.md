@@ -821,3 +821,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [861](bugs/7861-indexed-restore-waits-silently.md) A restore of an indexed table waited silently beside an unavailable group
 - [862](bugs/7862-unknown-field-on-an-earlier-release.md) `recover-group --remaining-nodes` gave a parser's error through a node of release 0.2.0
 - [863](bugs/7863-unrecorded-history-revives-tokens.md) `restore --table` revived the expired tokens of a history that release 0.2.0 had replaced
+- [811](bugs/7811-resharding-in-an-outage-stops-a-stream.md) A resharding during an outage stops a stream of healthy groups
+- [812](bugs/7812-transaction-in-doubt-stops-reads-of-other-tables.md) A transaction in doubt fails the consistent reads of another table
+- [813](bugs/7813-migration-cancels-a-recount.md) A migration or a merge cancels the recount of a leaf
+- [864](bugs/7864-fenced-leader-counts-a-diverged-member.md) A fenced leader counted a member with another history
