@@ -12,3 +12,19 @@ Each workload ran a closed loop of 10 s on a new cluster, and was verified. `pur
 | `hot-item` | 104, 111, 102 | 99, 111, 103 |
 
 The host delayed the CPUs for 5 to 6 s in the first pair, and otherwise for at most 0.5 s.
+
+## With all fixes
+
+The same commands ran on another such VM. The host delayed the CPUs for over 20 s in the first pair, and otherwise for at most 0.9 s.
+
+| Thousand item writes/s | 45d8f7b0, before | 051068ad |
+| --- | --- | --- |
+| `purlane` | 50.4, 37.9, 52.8, 52.9 | 36.5, 55.0, 49.6, 60.9 |
+| `purlane` with an index and a stream | 17.0, 20.0, 23.7, 19.1 | 12.6, 24.1, 22.8, 23.0 |
+| Its p99 in the median second, ms | 70, 45, 45, 51 | **557, 279, 221, 246** |
+| Its p99 in the worst second, ms | 492, 492, 524, 410 | 655, 311, 426, 360 |
+| Its failed calls | 2, 0, 0, 0 | **20, 13, 60, 24** |
+| `hot-item` | 66, 85, 109, 110 | 69, 109, 108, 77 |
+
+No rate differs by more than the runs do. **With an index and a stream, the tail at saturation is worse in all four pairs.** The earlier build had such a p99 in some seconds, and the later one has it in most.
+The cause is not traced, and no run measured that workload below saturation. The fixes stay, because the earlier build could exceed its memory and crash in a loop.
