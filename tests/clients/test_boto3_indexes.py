@@ -204,9 +204,49 @@ def test_invalid_index_keys_are_refused(client: Any, market: str) -> None:
         update = {"UpdateExpression": f"SET {name} = :v", "ExpressionAttributeValues": build_values(v=value)}
         with expect_error("ValidationException", message):
             client.update_item(TableName=market, Key=build_item("ada", 1), **update)
-        with expect_error("TransactionCanceledException", "ValidationError"):
-            client.transact_write_items(TransactItems=[{"Put": {"TableName": market, "Item": item}}])
+        error = ("TransactionCanceledException", "ValidationError") if value else ("ValidationException", message)
+        actions: JsonObject = {"Put": {"Item": item}, "Update": {"Key": build_item("ada", 1), **update}}
+        for action_name, action in actions.items():
+            with expect_error(*error):
+                client.transact_write_items(TransactItems=[{action_name: {"TableName": market, **action}}])
     assert client.scan(TableName=market)["Items"] == []
+
+
+def test_empty_index_key_invalidates_a_transaction_unless_its_token_has_committed(client: Any, table: str) -> None:
+    put = {"TableName": table, "Item": build_item("ada", 1, kind="")}
+    client.transact_write_items(TransactItems=[{"Put": put}], ClientRequestToken=table[-36:])
+    add_index(client, table, build_index("by_kind", ["kind"], []))
+    client.transact_write_items(TransactItems=[{"Put": put}], ClientRequestToken=table[-36:])
+    with expect_error("ValidationException", "empty string value. IndexName: by_kind"):
+        client.transact_write_items(TransactItems=[{"Put": put | {"ConditionExpression": "attribute_exists(note)"}}])
+
+
+def test_scan_filter_sees_no_attribute_that_a_global_index_does_not_project(client: Any, market: str) -> None:
+    client.put_item(TableName=market, Item=build_item("ada", 1, kind="sword", price=1, note="n"))
+    entries = read_pages(client, "scan", market, "by_price", FilterExpression="attribute_not_exists(note)")
+    assert entries == [build_item("ada", 1, kind="sword", price=1)]
+    assert read_pages(client, "scan", market, "by_price", FilterExpression="attribute_exists(note)") == []
+    with expect_error("ValidationException", "does not project"):
+        read_pages(client, "scan", market, "by_price", ProjectionExpression="note")
+
+
+def test_only_the_index_of_a_provisioned_table_has_a_throughput(client: Any, market: str) -> None:
+    throughput = {"ProvisionedThroughput": {"ReadCapacityUnits": 3, "WriteCapacityUnits": 4}}
+    index = build_index("by_note", ["note"], []) | throughput
+    updates = [{"Update": {"IndexName": "by_price", **throughput}}]
+    definition = build_indexed_definition(market + "-2", [index], [])
+    with expect_error("ValidationException", "PAY_PER_REQUEST"):
+        client.create_table(**definition)
+    with expect_error("ValidationException", "PAY_PER_REQUEST"):
+        add_index(client, market, index)
+    with expect_error("ValidationException", "PAY_PER_REQUEST"):
+        client.update_table(TableName=market, GlobalSecondaryIndexUpdates=updates)
+    client.create_table(**definition | {"BillingMode": "PROVISIONED"} | throughput)
+    response = client.update_table(
+        TableName=market, BillingMode="PROVISIONED", GlobalSecondaryIndexUpdates=updates, **throughput
+    )
+    indexes = response["TableDescription"]["GlobalSecondaryIndexes"]
+    assert [index["ProvisionedThroughput"]["ReadCapacityUnits"] for index in indexes] == [3, 0, 0]
 
 
 def test_invalid_reads_are_refused(client: Any, market: str) -> None:

@@ -6,7 +6,7 @@ from decimal import Decimal
 import boto3
 from boto3.dynamodb.conditions import Attr, Key
 
-from tables import build_item, expect_error, put_items
+from tables import build_definition, build_item, expect_error, put_items
 
 
 def test_every_attribute_type_round_trips(table):
@@ -129,3 +129,26 @@ def test_query_with_condition_objects(table):
         ScanIndexForward=False,
     )
     assert (response["Items"], response["ScannedCount"]) == ([{"sk": 8}, {"sk": 0}, {"sk": -4}, {"sk": -8}], 20)
+
+
+def test_attribute_type_accepts_a_value(client, table):
+    values = {":price": {"N": "5"}, ":type": {"S": "N"}}
+    condition = {"ConditionExpression": "attribute_type(:price, :type)", "ExpressionAttributeValues": values}
+    client.put_item(TableName=table, Item=build_item("a", 1), **condition)
+
+
+def test_query_that_reaches_its_last_possible_key_has_no_last_evaluated_key(client, table):
+    client.put_item(TableName=table, Item=build_item("a", 1))
+    values = {":pk": {"S": "a"}, ":sk": {"N": "1"}}
+    condition = {"KeyConditionExpression": "pk = :pk AND sk = :sk", "ExpressionAttributeValues": values}
+    assert "LastEvaluatedKey" not in client.query(TableName=table, Limit=1, **condition)
+
+
+def test_query_of_a_table_without_a_sort_key_has_no_last_evaluated_key(client, table_name):
+    definition = build_definition(table_name)
+    client.create_table(**definition | {name: definition[name][:1] for name in ("KeySchema", "AttributeDefinitions")})
+    client.put_item(TableName=table_name, Item={"pk": {"S": "a"}})
+    condition = {"KeyConditionExpression": "pk = :pk", "ExpressionAttributeValues": {":pk": {"S": "a"}}}
+    page = client.query(TableName=table_name, Limit=1, **condition)
+    assert (page["Count"], page.get("LastEvaluatedKey")) == (1, None)
+    assert client.scan(TableName=table_name, Limit=1)["LastEvaluatedKey"] == {"pk": {"S": "a"}}

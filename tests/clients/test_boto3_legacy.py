@@ -2,7 +2,7 @@
 
 import pytest
 
-from tables import build_item, expect_error, put_items
+from tables import build_definition, build_item, expect_error, put_items
 
 KEY = build_item("a", 1)
 
@@ -119,3 +119,13 @@ def test_invalid_update_applies_nothing(client, table, parameters, message):
     with expect_error("ValidationException", message):
         client.update_item(TableName=table, Key=KEY, **parameters)
     assert "Item" not in client.get_item(TableName=table, Key=KEY)
+
+
+def test_batch_cannot_mix_parameter_styles_across_tables(client, table):
+    client.create_table(**build_definition(table + "-2"))
+    legacy_request = {"Keys": [KEY], "AttributesToGet": ["sk"]}
+    client.batch_get_item(RequestItems={table: legacy_request, table + "-2": {"Keys": [KEY]}})
+    with expect_error("ValidationException", "both expression and non-expression"):
+        client.batch_get_item(
+            RequestItems={table: legacy_request, table + "-2": {"Keys": [KEY], "ProjectionExpression": "sk"}}
+        )

@@ -156,8 +156,9 @@ def test_each_iterator_type_starts_at_its_record(client: Any, streams: Any, tabl
                 streams.get_shard_iterator(
                     StreamArn=stream_arn, ShardId=name, ShardIteratorType=iterator_type, SequenceNumber=unknown_number
                 )
-    with expect_error("ResourceNotFoundException"):
-        streams.get_shard_iterator(StreamArn=stream_arn, ShardId=shard_id[:-3] + "fff", ShardIteratorType="LATEST")
+    for unknown_id in [shard_id[:-3] + "fff", shard_id[:-8] + "7c410000"]:
+        with expect_error("ResourceNotFoundException", unknown_id):
+            streams.get_shard_iterator(StreamArn=stream_arn, ShardId=unknown_id, ShardIteratorType="LATEST")
     with expect_error("ValidationException", "Invalid ShardIterator"):
         streams.get_records(ShardIterator="invalid")
 

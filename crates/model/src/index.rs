@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ValidationError, format_excerpt};
 use crate::key::{get_hash_prefix, split_key};
-use crate::node::tag;
+use crate::node::{Node, tag};
 use crate::schema::{KeyTerm, MAX_HASH_KEY_BYTES, MAX_SORT_KEY_BYTES, validate_query_filter};
 use crate::value::format_scalar;
-use crate::{Condition, Item, Key, KeyAttribute, KeyFormat, KeyRange, KeySchema, TableId, build_key};
+use crate::{Condition, Item, Key, KeyAttribute, KeyFormat, KeyRange, KeySchema, TableId, WriteKind, build_key};
 
 const ESCAPED_ZERO: [u8; 2] = [0, u8::MAX];
 /// Below every byte and every escaped zero, so a value precedes the values that it is a prefix of.
@@ -77,12 +77,7 @@ fn validate_attributes<'a>(
                 "Type mismatch for Index Key {name} Expected: {expected} Actual: {actual} IndexName: {index_name}"
             )));
         } else if value.0.payload.is_empty() {
-            let type_name = if value.0.tag == tag::STRING { "string" } else { "binary" };
-            return Err(ValidationError::new(format!(
-                "One or more parameter values are not valid. A value specified for a secondary index key is not \
-                 supported. The AttributeValue for a key attribute cannot contain an empty {type_name} value. \
-                 IndexName: {index_name}, IndexKey: {name}"
-            )));
+            return Err(create_empty_value_error(index_name, name, value.0));
         } else if size_bytes > limit_bytes {
             return Err(ValidationError::from_invalid_parameter(format_args!(
                 "Size limit exceeded for Index Key {name} Actual Size: {size_bytes} bytes Max Size: {limit_bytes} \
@@ -91,6 +86,15 @@ fn validate_attributes<'a>(
         }
     }
     Ok(())
+}
+
+fn create_empty_value_error(index_name: &str, name: &str, value: Node<'_>) -> ValidationError {
+    let type_name = if value.tag == tag::STRING { "string" } else { "binary" };
+    ValidationError::new(format!(
+        "One or more parameter values are not valid. A value specified for a secondary index key is not supported. The \
+         AttributeValue for a key attribute cannot contain an empty {type_name} value. IndexName: {index_name}, \
+         IndexKey: {name}"
+    ))
 }
 
 fn create_missed_element_error(name: &str) -> ValidationError {
@@ -138,6 +142,21 @@ impl IndexSchema {
                     is_changed(key) || validate_attributes(index_name, [*key], item, limit_bytes).is_ok()
                 };
                 validate_attributes(index_name, attributes.iter().filter(is_checked), item, limit_bytes)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that `write` states no empty value for a key attribute of the index. That needs no stored item.
+    pub fn reject_empty_key_values(&self, index_name: &str, write: &WriteKind) -> Result<()> {
+        for KeyAttribute { name, key_type } in self.iterate_attributes() {
+            let value = match write {
+                WriteKind::Put(item) => item.get_attribute(name).map(|value| value.0),
+                WriteKind::Update(update) => update.find_assigned_value(name),
+                WriteKind::Delete | WriteKind::Check => None,
+            };
+            if let Some(value) = value.filter(|value| value.tag == key_type.get_tag() && value.payload.is_empty()) {
+                return Err(create_empty_value_error(index_name, name, value));
             }
         }
         Ok(())

@@ -52,6 +52,7 @@ impl<'a> IndexRead<'a> {
     pub fn new(
         table: &'a Table,
         index_name: &str,
+        is_query: bool,
         selects_all: bool,
         projected_names: Vec<String>,
         filtered_names: Vec<String>,
@@ -76,6 +77,9 @@ impl<'a> IndexRead<'a> {
             ))
         } else if let Some(names) = join_missing_names(projected_names) {
             Some(format!("Global secondary index {index_name} does not project [{names}]"))
+        } else if !is_query && !index.is_local {
+            // As in DynamoDB, the filter of a Scan sees the entry, which lacks the attributes that are not projected.
+            None
         } else {
             join_missing_names(filtered_names).map(|names| {
                 format!("Secondary index {index_name} does not project one or more filter attributes: [{names}]")

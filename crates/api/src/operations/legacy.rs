@@ -305,9 +305,13 @@ fn translate_batch(body: &[u8]) -> ApiResult<Members> {
     let mut tables = BTreeMap::new();
     let table_requests = parse_members(requests.get().as_bytes())?;
     require_range("length of RequestItems", table_requests.len(), 0..=MAX_TABLE_COUNT)?;
+    let mut parameters = Members::new();
     for (table, request) in table_requests {
+        parameters.extend(parse_members(request.get().as_bytes())?);
         tables.insert(table, translate_object(Operation::BatchGetItem, request.get().as_bytes())?.0);
     }
+    // The two styles must not be mixed across tables either.
+    remove_legacy_parameters(Operation::BatchGetItem, &mut parameters)?;
     *requests = to_raw_value(&tables).map_err(convert_json_error)?;
     Ok(members)
 }

@@ -16,7 +16,7 @@ use crate::large_requests::{EncodingSteps, LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
 use coppicedb_model::{
     CHEAP_EVALUATION_BYTES, Condition, Direction, EvaluationBudget, ExpressionBinder, ExpressionNames,
-    ExpressionValues, Item, KeyPosition, KeyRange, MAX_ITEM_BYTES, Projection, TableId, get_next_key,
+    ExpressionValues, Item, Key, KeyPosition, KeyRange, MAX_ITEM_BYTES, Projection, TableId, get_next_key,
 };
 use coppicedb_protocol::{ClientRequest, ClientResponse, IndexRecord, Page, ScanRequest, TryNumber};
 use serde::Deserialize;
@@ -69,11 +69,23 @@ struct Expressions {
 }
 
 /// The keys that a page can have.
+#[derive(Clone)]
 pub(super) struct PageBounds {
     pub range: KeyRange,
     pub direction: Direction,
     pub limit: usize,
     pub is_query: bool,
+}
+
+impl PageBounds {
+    /// Returns whether no key of `table` within these bounds can follow that of `item`.
+    fn is_last_possible_item(&self, table: &Table, item: &Item) -> bool {
+        let is_last_key = |key: Key| match self.direction {
+            Direction::Forward => get_next_key(&key) == self.range.end,
+            Direction::Backward => key == self.range.start,
+        };
+        self.is_query && (table.key_schema.sort_key.is_none() || table.build_item_key(item).is_ok_and(is_last_key))
+    }
 }
 
 impl PageInput<'_> {
@@ -84,7 +96,8 @@ impl PageInput<'_> {
             expressions.projection.as_ref().map(Projection::collect_attribute_names).unwrap_or_default();
         let filtered_names = expressions.filter.as_ref().map(Condition::collect_attribute_names).unwrap_or_default();
         let selects_all = self.select == Some(Select::AllAttributes);
-        IndexRead::new(table, index_name, selects_all, projected_names, filtered_names).map(Some)
+        let is_query = expressions.key_condition.is_some();
+        IndexRead::new(table, index_name, is_query, selects_all, projected_names, filtered_names).map(Some)
     }
 
     /// Also validates `Limit` and `Select`.
@@ -336,7 +349,7 @@ impl<B: Backend> Call<'_, B> {
             is_query: key_condition.is_some(),
         };
         let IndexPage { mut page, last_entry, entry_bytes } = match &index_read {
-            Some(read) => Box::pin(self.read_index_page(read, bounds, key_condition, is_consistent)).await?,
+            Some(read) => Box::pin(self.read_index_page(read, bounds.clone(), key_condition, is_consistent)).await?,
             None if self.is_snapshot_requested()? => {
                 return Err(ApiError::from_invalid_input("X-Coppice-Snapshot requires an IndexName"));
             }
@@ -364,7 +377,10 @@ impl<B: Backend> Call<'_, B> {
         };
         write_member(output, "Count", &match_count);
         write_member(output, "ScannedCount", &page.items.len());
-        if let Some(last_item) = page.items.last().or(last_entry.as_ref()).filter(|_| page.is_limit_reached) {
+        // The keys of an index can repeat, so a further entry is always possible.
+        if let Some(last_item) = page.items.last().or(last_entry.as_ref()).filter(|_| page.is_limit_reached)
+            && (index_read.is_some() || !bounds.is_last_possible_item(table, last_item))
+        {
             let key = index_read
                 .as_ref()
                 .map_or_else(|| table.key_schema.extract_key(last_item), |read| read.extract_key(last_item));

@@ -92,14 +92,14 @@ impl Generation {
     pub fn has_shard(&self, shard_id: ShardId) -> bool {
         let schema = self.get_schema();
         schema.generation_unix_ms == shard_id.generation_unix_ms
-            && shard_id.index < schema.shard_count
+            && shard_id.index < u32::from(schema.shard_count)
             && self.get_positions().is_some()
     }
 
     /// Returns the id of each shard with that of its parent.
     fn iterate_shards(&self) -> impl Iterator<Item = (ShardId, Option<ShardId>)> {
         let StreamSchema { generation_unix_ms, parent_unix_ms, shard_count, .. } = *self.get_schema();
-        (0..shard_count).map(move |index| {
+        (0..u32::from(shard_count)).map(move |index| {
             let parent_id = parent_unix_ms.map(|generation_unix_ms| ShardId { generation_unix_ms, index: index / 2 });
             (ShardId { generation_unix_ms, index }, parent_id)
         })

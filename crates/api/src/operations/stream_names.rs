@@ -61,14 +61,15 @@ impl StreamName {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ShardId {
     pub generation_unix_ms: u64,
-    pub index: u16,
+    /// An id from a client can have any eight hexadecimal digits. The index of an existing shard has 16 bits.
+    pub index: u32,
 }
 
 impl ShardId {
     pub fn parse_id(parameter: &str, text: &str) -> ApiResult<Self> {
         let parse_parts = || {
             let (time, index) = text.strip_prefix("shardId-")?.split_once('-')?;
-            Some(Self { generation_unix_ms: time.parse().ok()?, index: u16::from_str_radix(index, 16).ok()? })
+            Some(Self { generation_unix_ms: time.parse().ok()?, index: u32::from_str_radix(index, 16).ok()? })
         };
         parse_parts().ok_or_else(|| create_format_error(parameter, text))
     }

@@ -317,7 +317,7 @@ impl<B: Backend> Call<'_, B> {
         let generations = self.fetch_stream(&stream).await?;
         let oldest = Generation(generations[0].0.clone());
         let generation = select_generation(generations, shard_id, input.sequence_number.is_some())?;
-        let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index };
+        let reader = ShardReader { client: self, feed: &generation.0, shard_index: shard_id.index as u16 };
         let mut history =
             IteratorHistory { epoch: get_latest_epoch(&self.server.backend.get_cluster_map()), last_record: None };
         let start = match input.shard_iterator_type {
@@ -384,7 +384,7 @@ impl<B: Backend> Call<'_, B> {
             return Err(create_history_error());
         }
         let generation = self.find_generation(&iterator.stream, iterator.shard_id).await?;
-        let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index };
+        let reader = ShardReader { client: self, feed: &generation.0, shard_index: iterator.shard_id.index as u16 };
         let source = ChargedSource::new(self);
         let ShardPage { records, mut next_cursor } = reader.read_page(iterator.cursor, limit, &source).await?;
         // Every rollback starts an epoch. The map can still descend from the iterator's, such as after snapshots of running

@@ -188,6 +188,14 @@ impl TableInput {
     }
 }
 
+fn has_index_throughput(change: &TableChange) -> bool {
+    matches!(
+        change,
+        TableChange::SetIndexThroughput(..)
+            | TableChange::CreateIndex(IndexRecord { provisioned_throughput: Some(_), .. })
+    )
+}
+
 fn collect_elements<T, const MAX: usize>(parameter: &str, list: Option<BoundedList<T, MAX>>) -> ApiResult<Vec<T>> {
     list.map_or(Ok(Vec::new()), |list| list.into_elements(parameter, 0))
 }
@@ -275,6 +283,14 @@ impl<B: Backend> Call<'_, B> {
             tags: input.tags.map(collect_tags).transpose()?.unwrap_or_default(),
             ..TableSettings::default()
         };
+        if settings.provisioned_throughput.is_none()
+            && let Some(index) = settings.indexes.iter().find(|index| index.provisioned_throughput.is_some())
+        {
+            return Err(ApiError::from_invalid_input(format!(
+                "ProvisionedThroughput cannot be specified for index={:?} when BillingMode is PAY_PER_REQUEST",
+                index.name
+            )));
+        }
         for change in input.warm_throughput.map(WarmThroughput::to_change).transpose()?.into_iter().chain(index_changes)
         {
             settings.apply_change(change).map_err(ApiError::from_invalid_input)?;
@@ -312,6 +328,9 @@ impl<B: Backend> Call<'_, B> {
         let definitions = collect_elements("AttributeDefinitions", input.attribute_definitions)?;
         let updates = collect_elements("GlobalSecondaryIndexUpdates", input.global_secondary_index_updates)?;
         changes.extend(build_index_changes(updates, &definitions)?);
+        if changes.iter().any(has_index_throughput) {
+            changes.push(TableChange::RequireProvisionedMode);
+        }
         let stream_change = input.stream_specification.map(StreamSpecification::into_change).transpose()?;
         changes.extend(stream_change.map(TableChange::ChangeStream));
         if changes.is_empty() {

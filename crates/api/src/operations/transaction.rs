@@ -14,9 +14,9 @@ use crate::Backend;
 use crate::connection::UNCOUNTED_BUFFER_BYTES;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::message::ResponseBuffer;
-use coppicedb_model::{Condition, Key, TableId, WriteFailure, build_key};
+use coppicedb_model::{Condition, Key, TableId, ValidationError, WriteFailure, WriteKind, build_key};
 use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResponse, ItemWrite, MAX_TRANSACTION_BYTES, TransactionResult,
+    ClientError, ClientRequest, ClientResponse, IndexRecord, ItemWrite, MAX_TRANSACTION_BYTES, TransactionResult,
     UNKNOWN_TRY_NUMBER, WriteRejection, WriteTransaction, encode_into,
 };
 use serde::Deserialize;
@@ -110,6 +110,18 @@ fn convert_transaction_error(error: ClientError, token: Option<&str>) -> ApiErro
     error
 }
 
+fn reject_empty_index_keys(indexes: &[IndexRecord], write: &WriteKind) -> Result<(), ValidationError> {
+    indexes.iter().try_for_each(|index| index.schema.reject_empty_key_values(&index.name, write))
+}
+
+/// The validated actions of a transaction.
+struct Actions {
+    writes: Vec<ItemWrite>,
+    digest: u128,
+    /// The table name and the write of the first action that gives a key attribute of an index an empty value.
+    empty_index_key: Option<Box<(String, WriteKind)>>,
+}
+
 /// The actions whose keys do not fit their tables. They cancel the transaction before any condition is evaluated.
 pub(super) struct KeyErrors {
     action_count: usize,
@@ -164,7 +176,7 @@ impl<B: Backend> Call<'_, B> {
         };
         self.plan_transaction_fence(&ledger_key, call);
         let mut memory = ExpressionMemory::new(self.server);
-        let (writes, digest) =
+        let Actions { writes, digest, empty_index_key } =
             self.build_actions(input.transact_items.into_elements("TransactItems", 1)?, &mut memory).await?;
 
         let upload_duration = self.request.upload_duration;
@@ -176,6 +188,9 @@ impl<B: Backend> Call<'_, B> {
                 Ok(())
             }
             ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
+                if let Some(action) = empty_index_key {
+                    Box::pin(self.report_empty_index_key(&action.0, &action.1)).await?;
+                }
                 let items = rejections.iter().flatten().flat_map(|rejection| &rejection.item);
                 self.server.admit_response(items.map(|item| item.get_size_bytes()).sum()).await?;
                 Err(create_cancellation_error(&rejections))
@@ -194,16 +209,24 @@ impl<B: Backend> Call<'_, B> {
         }
     }
 
-    /// Returns the writes and their digest.
+    /// As in DynamoDB, an empty value for the key of an index invalidates the whole request. Only a canceled transaction
+    /// reports that, because an earlier call with its token or id can have committed before the index existed.
+    async fn report_empty_index_key(&self, table_name: &str, write: &WriteKind) -> ApiResult {
+        // The cached index can have been deleted. Without the catalog, the cancellation is still a true answer.
+        let Ok(record) = self.fetch_record(table_name).await else { return Ok(()) };
+        Ok(reject_empty_index_keys(&record.settings.indexes, write)?)
+    }
+
     async fn build_actions(
         &mut self,
         actions: Vec<TransactWriteItem<'_>>,
         memory: &mut ExpressionMemory<'_>,
-    ) -> ApiResult<(Vec<ItemWrite>, u128)> {
+    ) -> ApiResult<Actions> {
         let actions = actions.into_iter().map(|action| action.bind_action(memory)).collect::<ApiResult<Vec<_>>>()?;
         let mut buffer = Vec::with_capacity(UNCOUNTED_BUFFER_BYTES);
         let mut writes = Vec::with_capacity(actions.len());
         let mut total_bytes = 0;
+        let mut empty_index_key = None;
         let mut key_errors = KeyErrors::new(actions.len());
         for (index, (table_name, write)) in actions.into_iter().enumerate() {
             let table = self.resolve_table(&table_name).await?;
@@ -215,6 +238,9 @@ impl<B: Backend> Call<'_, B> {
                     continue;
                 }
             };
+            if empty_index_key.is_none() && reject_empty_index_keys(&table.indexes, &write.action.kind).is_err() {
+                empty_index_key = Some(Box::new((table.name.clone(), write.action.kind.clone())));
+            }
             let size_bytes = get_payload_size(&write);
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
             require_range("size_bytes of the transaction", total_bytes, 0..=MAX_TRANSACTION_BYTES)?;
@@ -224,6 +250,6 @@ impl<B: Backend> Call<'_, B> {
         }
         key_errors.into_result()?;
         require_distinct_keys(writes.iter().map(|write| &write.key), DUPLICATE_ITEM_MESSAGE)?;
-        Ok((writes, xxhash_rust::xxh3::xxh3_128(&buffer)))
+        Ok(Actions { writes, digest: xxhash_rust::xxh3::xxh3_128(&buffer), empty_index_key })
     }
 }

@@ -39,7 +39,14 @@ fn test_query_pages_in_both_directions() {
         for (sort_condition, parameters, expected_pages) in [
             ("", json!({ "Limit": 4 }), json!([[0, 1, 2, 3], [4, 5]])),
             ("", json!({ "Limit": 3, "ScanIndexForward": false }), json!([[5, 4, 3], [2, 1, 0], []])),
-            ("AND sk <= :n", json!({ "Limit": 2 }), json!([[0, 1], [2, 3], []])),
+            ("AND sk <= :n", json!({ "Limit": 2 }), json!([[0, 1], [2, 3]])),
+            ("AND sk < :n", json!({ "Limit": 3 }), json!([[0, 1, 2], []])),
+            ("AND sk = :n", json!({ "Limit": 1 }), json!([[3]])),
+            ("AND sk = :n", json!({ "Limit": 1, "ScanIndexForward": false }), json!([[3]])),
+            ("AND sk >= :n", json!({ "Limit": 1 }), json!([[3], [4], [5], []])),
+            ("AND sk >= :n", json!({ "Limit": 3, "ScanIndexForward": false }), json!([[5, 4, 3]])),
+            ("AND sk <= :n", json!({ "Limit": 1, "ScanIndexForward": false }), json!([[3], [2], [1], [0], []])),
+            ("AND sk <= :n", json!({ "ExclusiveStartKey": build_key("a", 3) }), json!([[]])),
             ("AND sk > :n", json!({ "ExclusiveStartKey": build_key("a", 4) }), json!([[5]])),
             ("AND sk >= :n", json!({ "Limit": 2, "ScanIndexForward": false }), json!([[5, 4], [3]])),
             (

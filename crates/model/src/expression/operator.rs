@@ -78,7 +78,8 @@ pub(crate) fn normalize_comparison(node: Node<'_>) -> (u8, [Node<'_>; 3]) {
 pub(super) fn validate_operands(node: Node<'_>) -> Result<()> {
     let [first, second, third] = node.get_operands();
     let name = || get_operator_name(node.tag);
-    let requires_path = matches!(node.tag, tag::ATTRIBUTE_EXISTS..=tag::ATTRIBUTE_TYPE | tag::IF_NOT_EXISTS);
+    let requires_path = matches!(node.tag, tag::ATTRIBUTE_EXISTS | tag::ATTRIBUTE_NOT_EXISTS | tag::IF_NOT_EXISTS)
+        || (node.tag == tag::ATTRIBUTE_TYPE && !first.is_value());
     if requires_path && first.tag != tag::PATH {
         let message = format!("Operator or function requires a document path; operator or function: {}", name());
         return Err(ValidationError::new(message));
@@ -92,8 +93,8 @@ pub(super) fn validate_operands(node: Node<'_>) -> Result<()> {
             format_path(first.payload)
         )));
     }
-    for operand in [first, second, third] {
-        if operand.is_value() && !accepts_value(node.tag, operand) {
+    for (operand_index, operand) in [first, second, third].into_iter().enumerate() {
+        if operand.is_value() && !accepts_value(node.tag, operand_index, operand) {
             return Err(ValidationError::new(format!(
                 "Incorrect operand type for operator or function; operator or function: {}, operand type: {}",
                 name(),
@@ -116,10 +117,10 @@ pub(super) fn validate_operands(node: Node<'_>) -> Result<()> {
     }
 }
 
-fn accepts_value(operator: u8, value: Node<'_>) -> bool {
+fn accepts_value(operator: u8, operand_index: usize, value: Node<'_>) -> bool {
     match operator {
         tag::LESS..=tag::BETWEEN => value.is_ordered(),
-        tag::ATTRIBUTE_TYPE => value.tag == tag::STRING,
+        tag::ATTRIBUTE_TYPE => operand_index == 0 || value.tag == tag::STRING,
         tag::BEGINS_WITH => matches!(value.tag, tag::STRING | tag::BINARY),
         tag::SIZE => !matches!(value.tag, tag::NUMBER | tag::BOOLEAN | tag::NULL),
         tag::PLUS | tag::MINUS => value.tag == tag::NUMBER,

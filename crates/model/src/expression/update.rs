@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Projection;
 use super::binder::bind_with_values;
-use super::path::{Target, collect_targets, descend_targets, get_index, resolve_path};
+use super::path::{Target, collect_targets, descend_targets, get_attribute_name, get_index, resolve_path};
 use crate::decimal::Decimal;
 use crate::error::{Result, ValidationError};
 use crate::item::{self, HEADER_BYTES, Item, MAX_ITEM_BYTES, MAX_NESTING_LEVELS};
@@ -47,6 +47,14 @@ impl Update {
     pub(crate) fn is_removal(&self) -> bool {
         let actions = self.split_key().1;
         !actions.is_empty() && iterate_nodes(actions).all(|action| matches!(action.tag, tag::REMOVE | tag::DELETE))
+    }
+
+    /// Returns the value placeholder's value that a `SET` action assigns to the top-level attribute `name`.
+    pub(crate) fn find_assigned_value(&self, name: &str) -> Option<Node<'_>> {
+        iterate_nodes(self.split_key().1).filter(|action| action.tag == tag::SET).find_map(|action| {
+            let [path, operand] = action.get_operands();
+            (get_attribute_name(path) == Some(name.as_bytes()) && operand.is_value()).then_some(operand)
+        })
     }
 
     /// Returns the updated item. A missing item starts with only its key attributes.

@@ -18,7 +18,7 @@ fn evaluate_condition(text: &str, item: Option<&Item>) -> bool {
     let values = json!({
         ":2": {"N": "2"}, ":3": {"N": "3"}, ":5": {"N": "5"}, ":10": {"N": "1e1"}, ":x": {"S": "x"}, ":h": {"S": "hé"},
         ":ll": {"S": "ll"}, ":b": {"B": "AAE="}, ":t": {"BOOL": true}, ":ss": {"SS": ["he", "x"]},
-        ":type": {"S": "NULL"},
+        ":type": {"S": "NULL"}, ":null": {"NULL": true},
     });
     Condition::parse(text, &values.to_string()).unwrap().evaluate(item)
 }
@@ -35,6 +35,7 @@ fn test_true_conditions() {
         "contains(ss, :x) AND contains(ns, :10) AND contains(l, :2) AND contains(l, m) AND contains(ns, size(m))",
         "size(s) = :5 AND size(b) = :3 AND size(l) > size(m) AND :3 > size(ss) AND size(ns) IN (:2)",
         "n = :10 OR n = :2 AND n = :3",
+        "attribute_type(:null, :type) AND NOT attribute_type(:2, :type)",
         "NOT n = :10 OR n = :10",
         "NOT NOT (n) = (:10)",
         "((n = :10) AND (t = :t))",

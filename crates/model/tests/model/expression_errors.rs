@@ -41,6 +41,8 @@ fn test_invalid_conditions() {
         ("if_not_exists(a, :n) = :n", "not allowed to be used this way"),
         ("attribute_exists(:n)", "requires a document path"),
         ("attribute_type(a, :s)", "Invalid attribute type name found; type: a"),
+        ("attribute_type(:n, :n)", "operand type: N"),
+        ("attribute_type(size(a), :s)", "requires a document path"),
         ("begins_with(a, :n)", "operand type: N"),
         ("a < :l", "operand type: L"),
         ("a BETWEEN :m AND :n", "lower bound operand: {N:2}"),
