@@ -16,5 +16,21 @@ Every quorum has a member that stored the fences, so M learns of them within a t
 With it, the case passed in 11 of 13 such runs, while three clusters of nine nodes shared four busy cores. In the other 2, the cluster was not healthy after the script's 12 s. Their logs were not kept, so their cause is unknown.
 With 40 s, the next 5 such runs passed, and then 8 more with 12 s. So did three runs with current disks.
 
-**What remains.** No vote waits for M's report, so M counts S if it is elected and reaches S before any query has arrived. `test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history` is expected to fail.
-Refusing that vote would close the gap, but was not tried. A member of release 0.2.0 is not told of the other fences, since it would never lift them.
+## The election before the first query
+
+No vote waited for M's report, so M counted S if it was elected before any query had arrived. A member of release 0.2.0 was not told of the other fences at all, since it would never lift them.
+
+**Fix.** A replica that has several fences in a group ignores a fenced candidate until that has reported, and answers each of its requests with the query.
+
+| Choice | Reason |
+| --- | --- |
+| The query names all fences of the group, and any fenced candidate gets it | The log of an old disk can lack the entries that added M or S. Its tick would then never ask M, and M would never get its vote. |
+| A restart of M discards its report | M can have returned with a disk from before it stored the fences. |
+| A member of release 0.2.0 is told too | That release stores the fences of any query. Refusing it the vote instead would stop a group in which it has the longest log. |
+
+**Cost.** The first campaign of a fenced member can take one more round trip. A fenced member of release 0.2.0 now keeps a fence of the other absent member, so a leader replaces that member, as it does beside any other old member.
+
+**Tests.** `test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history` required the early election that is now refused. It now requires that there is none, and then that S is replaced and all replicas are equal.
+It and its two neighbours, for the old release and the restart, fail without the fix.
+
+**What remains.** A voter of release 0.2.0 sends no query and votes at once. M can count S if the only voter with the fences in its quorum runs that release, and no upgraded one reaches M.

@@ -213,14 +213,17 @@ impl Context {
         self.fenced_replicas.contains(&(group_id, id))
     }
 
+    pub fn iterate_fences(&self, group_id: GroupId) -> impl Iterator<Item = ReplicaId> {
+        self.fenced_replicas.range((group_id, ReplicaId(0))..=(group_id, ReplicaId(u64::MAX))).map(|&(_, id)| id)
+    }
+
     /// Returns whether this process has lifted a fence of `id` that another member of `configuration` can have too, and
     /// never lifts. As a leader, that member would send nothing to `id` until it is replaced.
     pub fn is_fenced_permanently(&self, group_id: GroupId, id: ReplicaId, configuration: &Configuration) -> bool {
-        let was_fenced = |id| self.lifted_fences.contains(&(group_id, id));
-        was_fenced(id)
+        self.lifted_fences.contains(&(group_id, id))
             && configuration.iterate_members().any(|other_id| {
                 self.permanent_fence_nodes.contains(&other_id.get_node_id())
-                    && !was_fenced(other_id)
+                    && other_id != id
                     && !self.cluster.is_removed(other_id)
             })
     }

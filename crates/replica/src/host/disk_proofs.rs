@@ -18,9 +18,9 @@ const TOKENS_RECORD_KEY: &str = "resume-tokens";
 const SHARED_TOKENS_RECORD_KEY: &str = "shared-resume-tokens";
 /// The node record that exists from a peer's proof that the disk is old until the end of the rejoin.
 const OUTDATED_RECORD_KEY: &str = "outdated-disk";
-/// The node record with the replicas whose acknowledgments this node does not count.
 /// The releases that support this format version lift their fences.
 const LIFTED_FENCES_FORMAT_VERSION: u32 = 10;
+/// The node record with the replicas whose acknowledgments this node does not count.
 const FENCES_RECORD_KEY: &str = "fenced-replicas";
 
 /// Why an operator cannot declare a disk current.

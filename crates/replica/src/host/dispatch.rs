@@ -74,10 +74,8 @@ impl ReplicaHost {
     /// If the addressed replica is unknown, another one's report can still show the sender a newer configuration.
     fn answer_query(&mut self, address: Address, Query { nonce, resume_token, absent_ids }: Query) {
         let Address { group_id, local, remote } = address;
-        // Two trusted disks that cannot reach each other must not leave this replica without a peer.
-        if !self.context.is_fenced(group_id, remote) {
-            self.fence_replicas(group_id, absent_ids);
-        }
+        // The sender takes the answer as a confirmation of these fences, also if it is fenced itself.
+        self.fence_replicas(group_id, absent_ids);
         let replica = self.replicas.touch_replica(group_id);
         let is_token_spent = replica.is_some_and(|replica| replica.spend_resume_token(remote, nonce, resume_token));
         let report = match (self.node_state.find_tombstone(group_id, local), self.replicas.touch_replica(group_id)) {

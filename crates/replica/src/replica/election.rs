@@ -74,6 +74,9 @@ impl Replica {
 
     /// Handles a closed connection to `node_id`, or its restart.
     pub fn handle_peer_lost(&mut self, context: &mut Context, node_id: NodeId, has_restarted: bool) {
+        if has_restarted {
+            self.discard_fence_reports(node_id);
+        }
         if let Some(leadership) = &mut self.leadership {
             leadership.handle_peer_lost(&mut self.core, context, node_id, has_restarted);
         } else if self.get_leader_node() == Some(node_id) {

@@ -13,9 +13,11 @@
 //! Every later leader has that entry, so a member that has made such a report can no longer receive a forgotten one.
 //!
 //! A fenced member can lead too, so its queries name the other fenced members until it has reported. It fences them first.
+//! It gets no vote before that report, and every quorum has a replica with the fences, so no leader lacks them.
 
 use std::collections::BTreeMap;
 
+use coppicedb_protocol::NodeId;
 use raft::ProgressState;
 
 use super::Replica;
@@ -79,7 +81,7 @@ impl Replica {
     /// Returns the members whose fences can be lifted, or else asks them again. Call it at each tick.
     pub fn check_fences(&mut self, context: &mut Context) -> Vec<ReplicaId> {
         let ids = self.list_fenced_members(context);
-        if ids.is_empty() || self.is_rejoining() {
+        if self.is_rejoining() {
             self.fence_check = None;
             return Vec::new();
         }
@@ -96,17 +98,37 @@ impl Replica {
             self.fence_check = None;
             return verified_ids;
         }
-        let create_check = || FenceCheck { nonce: context.rng.u64(1..), reports: BTreeMap::new() };
-        let check = self.fence_check.get_or_insert_with(create_check);
-        for &id in &ids {
-            // Release 0.2.0 would never lift these fences.
-            let needs_fences =
-                !check.reports.contains_key(&id) && !context.permanent_fence_nodes.contains(&id.get_node_id());
-            let absent_ids = ids.iter().copied().filter(|&other_id| needs_fences && other_id != id).collect();
-            let query = Query { nonce: check.nonce, absent_ids, ..Query::default() };
-            context.send_message(self.core.get_address(id), Body::Query(Box::new(query)), NO_RECORD);
-        }
+        ids.into_iter().for_each(|id| self.query_fenced_member(context, id));
         Vec::new()
+    }
+
+    /// Returns the fences that `id` has yet to confirm by a report. This replica's log can lack the addition of their members.
+    fn list_unconfirmed_fences(&self, context: &Context, id: ReplicaId) -> Vec<ReplicaId> {
+        let has_reported = self.fence_check.as_ref().is_some_and(|check| check.reports.contains_key(&id));
+        context.iterate_fences(self.core.group_id).filter(|&other_id| !has_reported && other_id != id).collect()
+    }
+
+    fn query_fenced_member(&mut self, context: &mut Context, id: ReplicaId) {
+        let absent_ids = self.list_unconfirmed_fences(context, id);
+        let create_check = || FenceCheck { nonce: context.rng.u64(1..), reports: BTreeMap::new() };
+        let query =
+            Query { nonce: self.fence_check.get_or_insert_with(create_check).nonce, absent_ids, resume_token: None };
+        context.send_message(self.core.get_address(id), Body::Query(Box::new(query)), NO_RECORD);
+    }
+
+    /// Returns whether `candidate` may get a vote. Otherwise it is fenced and can lack another fence, and is sent that one.
+    pub(super) fn admit_candidate(&mut self, context: &mut Context, candidate: ReplicaId) -> bool {
+        let lacks_fences = context.is_fenced(self.core.group_id, candidate)
+            && !self.list_unconfirmed_fences(context, candidate).is_empty();
+        if lacks_fences {
+            self.query_fenced_member(context, candidate);
+        }
+        !lacks_fences
+    }
+
+    /// Discards the reports if one is from `node_id`, which can have restarted with a disk from before its fences.
+    pub(super) fn discard_fence_reports(&mut self, node_id: NodeId) {
+        self.fence_check.take_if(|check| check.reports.keys().any(|id| id.get_node_id() == node_id));
     }
 
     pub(super) fn is_fence_nonce(&self, nonce: u64) -> bool {

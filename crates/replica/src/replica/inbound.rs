@@ -112,7 +112,7 @@ impl Replica {
                 }
                 true
             }
-            RaftBody::Vote { last, .. } => self.is_log_electable(context, *last),
+            RaftBody::Vote { last, .. } => self.is_log_electable(context, *last) && self.admit_candidate(context, from),
             RaftBody::TimeoutNow => context.can_accept_handoff() && self.can_campaign(context),
             RaftBody::HeartbeatResponse { .. } | RaftBody::VoteResponse { .. } => true,
         };

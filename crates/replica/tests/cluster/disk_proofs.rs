@@ -549,23 +549,93 @@ fn test_fenced_member_that_leads_counts_no_member_with_another_history() {
     assert_eq!(cluster.get_host(4).get_statistics().installed_snapshot_count, 1);
 }
 
-/// Only the queries tell machine 3 of the other fence, and no vote waits for them.
-#[test]
-#[should_panic(expected = "known issue 864")]
-fn test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history() {
-    let mut cluster = fence_two_members_by_a_wrong_claim();
+/// Holds back the votes that would elect another machine than 3, and the queries that tell it of the other fence.
+fn delay_queries_to_the_candidate(cluster: &mut Cluster) {
     cluster.network.queue_filter = Some(|sender, receiver, message| {
         (sender != 3 && message.contains("Vote {")) || (receiver == 3 && message.contains("Query("))
     });
-    cluster.start_machine(3);
+}
+
+/// Requires that machine 3 is elected only after a query, and then replaces the history of machine 4.
+fn check_election_after_first_query(cluster: &mut Cluster) {
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.find_leader(GROUP), None, "machine 3 was elected without the fence of machine 4");
+    cluster.network.queued_messages.clear();
+    cluster.network.queue_filter = Some(|sender, _, message| sender != 3 && message.contains("Vote {"));
     cluster.write_durably(GROUP);
     assert_eq!(cluster.find_leader(GROUP), Some(3));
-    cluster.start_machine(4);
+    cluster.network.queue_filter = None;
+    [2, 4].into_iter().for_each(|index| cluster.start_machine(index));
     (0..40).for_each(|_| _ = cluster.write_durably(GROUP));
-    cluster.run_for(5 * SECOND);
-    let snapshot_count = cluster.get_host(4).get_statistics().installed_snapshot_count;
-    let is_voter = cluster.get_status(3, GROUP).unwrap().voters.len() == 5;
-    assert!(snapshot_count > 0 || !is_voter, "known issue 864: machine 4 is a voter with its own history");
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(4).get_statistics().installed_snapshot_count, 1);
+}
+
+#[test]
+fn test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history() {
+    let mut cluster = fence_two_members_by_a_wrong_claim();
+    delay_queries_to_the_candidate(&mut cluster);
+    cluster.start_machine(3);
+    check_election_after_first_query(&mut cluster);
+}
+
+#[test]
+fn test_fenced_member_whose_release_keeps_its_fences_learns_of_the_other_fence() {
+    let mut cluster = fence_two_members_by_a_wrong_claim();
+    let node_id = cluster.machines[3].node_id;
+    (0..2).for_each(|index| cluster.get_host(index).observe_peer_release(node_id, 9));
+    delay_queries_to_the_candidate(&mut cluster);
+    cluster.start_machine(3);
+    check_election_after_first_query(&mut cluster);
+}
+
+/// Machine 3 has reported, but the others cannot know whether its disk still has the other fence.
+#[test]
+fn test_fenced_member_that_restarts_is_told_of_the_other_fence_again() {
+    let mut cluster = fence_two_members_by_a_wrong_claim();
+    cluster.network.queue_filter = Some(|_, _, message| message.contains("Vote {"));
+    cluster.start_machine(3);
+    cluster.run_for(SECOND);
+    cluster.kill_process(3);
+    cluster.run_for(SECOND);
+    cluster.network.queued_messages.clear();
+    delay_queries_to_the_candidate(&mut cluster);
+    cluster.start_machine(3);
+    check_election_after_first_query(&mut cluster);
+}
+
+/// Machines 2 and 1 are trusted in turn, each while the other is down. The second claim is wrong, and machine 0 answers both.
+#[test]
+fn test_claim_of_a_fenced_member_fences_its_absent_member() {
+    let mut cluster = create_cluster(3);
+    cluster.run_for(SECOND);
+    let image = cluster.machines[1].disk.create_image();
+    cluster.isolate_machine(0);
+    cluster.wait_until(|cluster| cluster.find_leader(GROUP).is_some_and(|index| index != 0));
+    for index in 0..20 {
+        let leader = cluster.find_leader(GROUP).unwrap();
+        let effect = Effect::Put { column: Column(9), key: vec![index].into(), value: "lost".into() };
+        cluster.get_host(leader).get_leader_store(GROUP).unwrap().write(effect);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.kill_process(1);
+    reboot_machine(&mut cluster, 2);
+    cluster.network.queue_filter = Some(|sender, _, message| sender != 0 && message.contains("Vote {"));
+    cluster.network.cut_links.clear();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(2).trust_disk(), Ok(vec![GROUP]));
+    cluster.run_for(SECOND);
+    cluster.kill_process(2);
+    cluster.restore_disk(1, &image);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_host(1).trust_disk(), Ok(vec![GROUP]));
+    (0..40).for_each(|_| _ = cluster.write_durably(GROUP));
+    assert_eq!(cluster.find_leader(GROUP), Some(0));
+    cluster.network.queued_messages.clear();
+    cluster.network.queue_filter = None;
+    cluster.start_machine(2);
+    cluster.verify_groups();
+    assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, 1);
 }
 
 #[test]
