@@ -28,3 +28,5 @@ The same commands ran on another such VM. The host delayed the CPUs for over 20 
 
 No rate differs by more than the runs do. **With an index and a stream, the tail at saturation is worse in all four pairs.** The earlier build had such a p99 in some seconds, and the later one has it in most.
 The cause is not traced, and no run measured that workload below saturation. The fixes stay, because the earlier build could exceed its memory and crash in a loop.
+
+The cause was found later, and is [bug 880](../bugs/7880-queue-is-read-too-slowly.md).

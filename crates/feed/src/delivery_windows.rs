@@ -35,7 +35,7 @@ impl DeliveryWindows {
         Self { max_bytes, used_bytes: 0, read_bytes: BTreeMap::new(), windows: BTreeMap::new() }
     }
 
-    fn get_free_bytes(&self) -> usize {
+    pub(crate) fn get_free_bytes(&self) -> usize {
         self.max_bytes.saturating_sub(self.used_bytes)
     }
 

@@ -5,13 +5,13 @@
 
 use crate::client::{call_group, call_node};
 use crate::delivery_windows::DeliveryWindows;
-use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL};
+use crate::host::{CHUNKED_READ_FORMAT_VERSION, FeedConfig, FeedHost, IDLE_INTERVAL};
 use crate::queue_progress::{Delivery, QueueProgress, QueueRead, SequenceRange, TRACKED_RECORD_BYTES};
 use crate::spread_limiter::SpreadLimiter;
 use coppicedb_model::{Key, TableId};
 use coppicedb_protocol::{
-    FeedQueueState, FeedRequest, FeedResponse, FeedValue, GroupError, GroupId, JobRequest, JobResponse, QueueBatch,
-    Timestamp,
+    FeedQueueState, FeedRequest, FeedResponse, FeedValue, GroupError, GroupId, JobRequest, JobResponse,
+    MAX_QUEUE_CHUNK_COUNT, QueueBatch, Timestamp,
 };
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
@@ -76,7 +76,7 @@ async fn execute_action(host: &impl FeedHost, limiter: &SpreadLimiter, action: A
             Event::Listed(pause, if let Some(JobResponse::FeedQueues(states)) = response { states } else { Vec::new() })
         }
         Action::Read(queue, read) => {
-            let result = read_queue(host, get_ids(&queue), read.range).await;
+            let result = read_queue(host, get_ids(&queue), &read).await;
             Event::Read(queue, read, result)
         }
         Action::WaitForSpread(queue, size_bytes) => {
@@ -95,13 +95,17 @@ async fn execute_action(host: &impl FeedHost, limiter: &SpreadLimiter, action: A
     }
 }
 
-/// Returns the first records of `range`, and the owner of each of their writes.
+/// Returns the first records of the range of `read`, and the owner of each of their writes.
 async fn read_queue(
     host: &impl FeedHost,
     (group_id, feed_id): (GroupId, TableId),
-    SequenceRange { after, through }: SequenceRange,
+    &QueueRead { range: SequenceRange { after, through }, chunk_count, .. }: &QueueRead,
 ) -> Option<(QueueBatch, Vec<Option<GroupId>>)> {
-    let response = call_group(host, Some(group_id), FeedRequest::ReadQueue { feed_id, after, through }).await;
+    let request = match chunk_count {
+        1 => FeedRequest::ReadQueue { feed_id, after, through },
+        _ => FeedRequest::ReadQueueChunks { feed_id, after, through, chunk_count },
+    };
+    let response = call_group(host, Some(group_id), request).await;
     let Ok(FeedResponse::Batch(batch)) = response else { return None };
     let keys: Vec<_> = batch.records.iter().flat_map(|(_, writes)| writes).map(|(key, _)| key.clone()).collect();
     if keys.is_empty() {
@@ -186,7 +190,11 @@ impl<H: FeedHost> Dispatcher<'_, H> {
     }
 
     fn start_read(&mut self, queue: Queue) {
-        let read = queue.borrow_mut().start_read(&mut self.windows, self.now);
+        // A backfill or a load yields to clients, and its larger deliveries would delay them.
+        let can_read_chunks = self.host.is_format_version_active(CHUNKED_READ_FORMAT_VERSION)
+            && !self.host.get_map().is_feed_loading(queue.borrow().feed_id);
+        let max_chunk_count = if can_read_chunks { MAX_QUEUE_CHUNK_COUNT } else { 1 };
+        let read = queue.borrow_mut().start_read(&mut self.windows, max_chunk_count, self.now);
         self.actions.extend(read.map(|read| Action::Read(queue, read)));
     }
 

@@ -8,6 +8,8 @@ pub(crate) const IDLE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// From this format version on, groups know `MarkFeeds` and `TraceDelivery`.
 pub(crate) const OWNERSHIP_FORMAT_VERSION: u32 = 10;
+/// From this format version on, groups know `ReadQueueChunks`.
+pub(crate) const CHUNKED_READ_FORMAT_VERSION: u32 = 10;
 
 /// The pace of the tasks. No guarantee depends on it.
 #[derive(Clone, Copy, Debug)]

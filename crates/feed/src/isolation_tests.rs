@@ -21,6 +21,7 @@ const FAULTY: u8 = 2;
 struct TestNode {
     map: Arc<ClusterMap>,
     clock: VirtualClock,
+    is_upgrade_pending: bool,
     queues: RefCell<BTreeMap<TableId, BTreeMap<Timestamp, FeedWrites>>>,
     last_sequence: Cell<u64>,
     moved_routes: RefCell<BTreeMap<u8, GroupId>>,
@@ -89,13 +90,13 @@ impl TestNode {
         index.and_then(|index| errors.get(index).cloned()).map_or(Ok(()), Err)
     }
 
-    fn read_queue(&self, feed_id: TableId, after: Timestamp, through: Timestamp) -> QueueBatch {
+    fn read_queue(&self, feed_id: TableId, after: Timestamp, through: Timestamp, chunk_count: usize) -> QueueBatch {
         self.read_count.update(|count| count + 1);
         let (mut batch, mut size_bytes) = (QueueBatch::default(), 0);
         for (&sequence, writes) in self.queues.borrow()[&feed_id].range(Timestamp(after.0 + 1)..=through) {
             batch.records.push((sequence, writes.clone()));
             size_bytes += writes.iter().flat_map(|(_, payload)| payload).map(Bytes::len).sum::<usize>();
-            if size_bytes >= 256 << 10 {
+            if size_bytes >= chunk_count * (256 << 10) {
                 return QueueBatch { paused_at: Some(sequence), ..batch };
             }
         }
@@ -128,8 +129,10 @@ impl TestNode {
     async fn execute_feed_request(&self, group_id: GroupId, request: FeedRequest) -> Result<FeedResponse, GroupError> {
         self.inject_failure()?;
         match request {
-            FeedRequest::ReadQueue { feed_id, after, through } => {
-                let batch = self.read_queue(feed_id, after, through);
+            FeedRequest::ReadQueueChunks { .. } if self.is_upgrade_pending => panic!("request={request:?}"),
+            FeedRequest::ReadQueue { feed_id, after, through }
+            | FeedRequest::ReadQueueChunks { feed_id, after, through, .. } => {
+                let batch = self.read_queue(feed_id, after, through, request.get_chunk_count());
                 self.sleep_for(TICK).await;
                 return Ok(FeedResponse::Batch(batch));
             }
@@ -170,6 +173,10 @@ impl FeedClient for TestNode {
             job => panic!("job={job:?}"),
         }))
     }
+
+    fn is_format_version_active(&self, _: u32) -> bool {
+        !self.is_upgrade_pending
+    }
 }
 
 impl FeedHost for TestNode {
@@ -200,6 +207,38 @@ fn test_unavailable_or_slow_owner_delays_no_key_of_another_owner() {
             assert_eq!(node.applied_count.get(), node.applied_keys.borrow().len(), "a value is applied twice");
         }
     }
+}
+
+/// A read takes one `TICK`, as a commit of the queue's group does. The owners have room for all values.
+#[test]
+fn test_queue_keeps_up_with_more_than_one_chunk_for_each_commit_also_after_a_refusal() {
+    const RECORDS_PER_TICK: usize = 200;
+    for has_refusal in [false, true] {
+        let node = TestNode::new();
+        let config = FeedConfig { max_delivery_bytes: 64 << 20, ..FeedConfig::default() };
+        let mut dispatcher = pin!(dispatch_queues(&node, config));
+        if has_refusal {
+            node.refused_keys.borrow_mut().insert(node.append_record(0, &[FAULTY], 100).remove(0), TICK);
+        }
+        for tick_index in 0..400 {
+            if tick_index == 20 {
+                node.refused_keys.take();
+            }
+            (0..RECORDS_PER_TICK).for_each(|index| drop(node.append_record(0, &[1 + index as u8 % 3], 2_000)));
+            node.clock.run_for(&mut dispatcher, TICK);
+        }
+        let record_count = node.count_records();
+        assert!(record_count <= 10 * RECORDS_PER_TICK, "has_refusal={has_refusal} record_count={record_count}");
+    }
+}
+
+#[test]
+fn test_backlog_is_read_in_single_chunks_until_an_upgrade_is_finalized() {
+    let node = TestNode { is_upgrade_pending: true, ..TestNode::new() };
+    let mut dispatcher = pin!(dispatch_queues(&node, FeedConfig::default()));
+    (0..20).for_each(|_| drop(node.append_record(0, &[HEALTHY], 256 << 10)));
+    node.clock.run_for(&mut dispatcher, Duration::from_secs(1));
+    assert!(node.count_records() == 0 && node.read_count.get() >= 20, "read_count={}", node.read_count.get());
 }
 
 #[test]

@@ -14,8 +14,10 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-/// About the most bytes that a group returns for one read.
+/// About the most bytes that a group returns for one chunk of a read.
 const READ_BYTES: usize = 256 << 10;
+/// A read of several chunks takes at most this fraction of the free memory.
+const FREE_MEMORY_DIVISOR: usize = 8;
 /// The memory of a call and of a value, beside keys and payloads.
 const CALL_OVERHEAD_BYTES: usize = 4 << 10;
 const VALUE_OVERHEAD_BYTES: usize = 192;
@@ -53,6 +55,7 @@ pub(crate) struct QueueRead {
     pub range: SequenceRange,
     /// It continues at the cursor.
     pub is_new: bool,
+    pub chunk_count: usize,
     /// The owner whose deferred range is read. The read holds a part of its window.
     owner: Option<GroupId>,
     reserved_bytes: usize,
@@ -254,7 +257,15 @@ impl QueueProgress {
     }
 
     /// Reserves the next read, if one is due and fits. Reads of new and of deferred records alternate.
-    pub(crate) fn start_read(&mut self, windows: &mut DeliveryWindows, now: Duration) -> Option<QueueRead> {
+    ///
+    /// A queue has one read in flight, which waits for a commit of its group, so the size of a read limits the queue's
+    /// rate. A backlog is therefore read in up to `max_chunk_count` chunks, as far as the memory and the owner have room.
+    pub(crate) fn start_read(
+        &mut self,
+        windows: &mut DeliveryWindows,
+        max_chunk_count: usize,
+        now: Duration,
+    ) -> Option<QueueRead> {
         let state = self.listed_state.filter(|_| !self.is_reading && self.exclusive_batch.strong_count() == 0)?;
         if !windows.can_read(self.group_id) {
             return None;
@@ -271,10 +282,18 @@ impl QueueProgress {
             self.retried_at = now;
         }
         (self.is_reading, self.was_last_read_new) = (true, is_new);
-        let reserved_bytes = CALL_OVERHEAD_BYTES + READ_BYTES.min(state.size_bytes as usize);
+        let size_bytes = state.size_bytes as usize;
+        let allowance = match owner {
+            Some(owner) => self.owners[&Some(owner)].compute_allowance(windows, owner),
+            None if is_new => usize::MAX,
+            None => 0,
+        };
+        let max_bytes = allowance.min(windows.get_free_bytes() / FREE_MEMORY_DIVISOR);
+        let chunk_count = size_bytes.div_ceil(READ_BYTES).min(max_bytes / READ_BYTES).clamp(1, max_chunk_count);
+        let reserved_bytes = CALL_OVERHEAD_BYTES + (chunk_count * READ_BYTES).min(size_bytes);
         windows.charge_read(self.group_id, reserved_bytes);
         owner.inspect(|&owner| windows.charge_delivery(owner, reserved_bytes));
-        Some(QueueRead { range, is_new, owner, reserved_bytes })
+        Some(QueueRead { range, is_new, chunk_count, owner, reserved_bytes })
     }
 
     fn release_read(&mut self, windows: &mut DeliveryWindows, read: &QueueRead, has_reached_end: bool) {

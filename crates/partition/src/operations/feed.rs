@@ -47,7 +47,8 @@ impl<'a> FeedExecutor<'a> {
             FeedRequest::Apply(values) => {
                 return store.prefetch_values(ITEMS, &mut values.iter().map(|(key, _)| key), request_id);
             }
-            &FeedRequest::ReadQueue { feed_id, after, through } => {
+            &(FeedRequest::ReadQueue { feed_id, after, through }
+            | FeedRequest::ReadQueueChunks { feed_id, after, through, .. }) => {
                 let Some(head) = self.group.feeds.find_queue(feed_id).and_then(|queue| queue.get_head()) else {
                     return false;
                 };
@@ -62,7 +63,7 @@ impl<'a> FeedExecutor<'a> {
         !range.is_empty()
             && store.prefetch_range(
                 column,
-                &build_scan(range, self.group.config.chunk_size_bytes),
+                &build_scan(range, request.get_chunk_count() * self.group.config.chunk_size_bytes),
                 <[u8]>::len,
                 request_id,
             )
@@ -75,10 +76,12 @@ impl<'a> FeedExecutor<'a> {
         wait: &mut Option<Box<FeedWait>>,
     ) -> TryResult {
         let create_wait = |group: &Group, now| Box::new(FeedWait::new(group, now));
+        let chunk_count = request.get_chunk_count();
         let feeds = &mut self.group.feeds;
         let response = match request {
-            FeedRequest::ReadQueue { feed_id, after, through } => {
-                let max_bytes = self.group.config.chunk_size_bytes;
+            FeedRequest::ReadQueue { feed_id, after, through }
+            | FeedRequest::ReadQueueChunks { feed_id, after, through, .. } => {
+                let max_bytes = chunk_count * self.group.config.chunk_size_bytes;
                 let queue = feeds.find_queue(*feed_id);
                 let batch = queue.map(|queue| queue.read_batch(context.store, *after, *through, max_bytes));
                 FeedResponse::Batch(resolve_references(context, *feed_id, batch.unwrap_or_default())?)

@@ -270,6 +270,7 @@ impl Scheduler {
                     FeedRequest::Mark { .. }
                         | FeedRequest::MarkFeeds { .. }
                         | FeedRequest::ReadQueue { .. }
+                        | FeedRequest::ReadQueueChunks { .. }
                         | FeedRequest::AcknowledgeQueue { .. }
                 );
                 FeedExecutor::new(group).try_request(context, request, &mut operation.feed_wait)

@@ -131,6 +131,22 @@ fn test_committed_put_queues_the_removal_of_its_old_entry() {
 }
 
 #[test]
+fn test_read_of_a_queue_returns_the_requested_chunks_up_to_their_limit() {
+    let config = PartitionConfig { chunk_size_bytes: 1_000, ..PartitionConfig::default() };
+    let cluster = &mut add_index(Cluster::with_config(config));
+    (0..500).for_each(|index| cluster.write_item(create_put(&create_key("player", index), 1)));
+    let [none, one, two, most, excessive] = [0, 1, 2, MAX_QUEUE_CHUNK_COUNT, usize::MAX].map(|chunk_count| {
+        let (after, through) = (Timestamp(0), Timestamp(u64::MAX));
+        match call_group(cluster, ROOT, FeedRequest::ReadQueueChunks { feed_id: FEED, after, through, chunk_count }) {
+            FeedResponse::Batch(batch) => batch.records.len(),
+            response => panic!("response={response:?}"),
+        }
+    });
+    assert_eq!((none, one, excessive), (one, read_queue(cluster).len(), most));
+    assert!(one < two && two < most && most <= MAX_QUEUE_CHUNK_COUNT * one, "one={one} two={two} most={most}");
+}
+
+#[test]
 fn test_feed_reply_waits_for_every_earlier_write() {
     let cluster = &mut add_index(Cluster::new());
     cluster.write_item(create_put(&create_key("player", 0), 1));

@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// All senders together have at most this much in flight to one node without a [`FeedRequest::ReserveDelivery`].
 pub const MAX_UNRESERVED_DELIVERY_BYTES: u64 = 2 << 20;
+/// The highest `chunk_count` of [`FeedRequest::ReadQueueChunks`] that a leader serves.
+pub const MAX_QUEUE_CHUNK_COUNT: usize = 4;
 /// The memory of a delivered value beside its key and its payload.
 const VALUE_OVERHEAD_BYTES: usize = 128;
 
@@ -140,6 +142,8 @@ pub enum FeedRequest {
     /// Like `AwaitDelivery`, but covers only the group's own queue, and names the groups that must be asked next. An
     /// earlier owner need not own `range`. Since format version 10. Answered by `TracedDelivery`, or by `Delivery(None)`.
     TraceDelivery { feed_id: TableId, range: KeyRange, is_earlier_owner: bool },
+    /// Like `ReadQueue`, with `chunk_count` times its size limit. Since format version 10. Answered by `Batch`.
+    ReadQueueChunks { feed_id: TableId, after: Timestamp, through: Timestamp, chunk_count: usize },
 }
 
 impl FeedRequest {
@@ -151,9 +155,24 @@ impl FeedRequest {
         Some((TableId::from_key(&values.first()?.0), size_bytes as u64))
     }
 
+    /// Returns the number of chunks that the request can read in one step.
+    pub fn get_chunk_count(&self) -> usize {
+        match self {
+            Self::ReadQueueChunks { chunk_count, .. } => (*chunk_count).clamp(1, MAX_QUEUE_CHUNK_COUNT),
+            _ => 1,
+        }
+    }
+
     /// Returns whether the request fills or empties a queue. The receivers of the deliveries set the pace of those.
     pub fn is_queue_traffic(&self) -> bool {
-        matches!(self, Self::Backfill { .. } | Self::ReadQueue { .. } | Self::Apply(_) | Self::AcknowledgeQueue { .. })
+        matches!(
+            self,
+            Self::Backfill { .. }
+                | Self::ReadQueue { .. }
+                | Self::ReadQueueChunks { .. }
+                | Self::Apply(_)
+                | Self::AcknowledgeQueue { .. }
+        )
     }
 
     /// Returns the key whose owner executes the request, unless it addresses a group.
