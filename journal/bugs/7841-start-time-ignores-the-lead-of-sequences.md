@@ -24,5 +24,20 @@ The finder's script passes with and without its control.
 
 **Cost.** Such a GetShardIterator takes about five more reads, and the pages that GetRecords used to drop.
 
+## Two slow clocks skipped records
+
+That fix made a wrong answer possible, which release 0.2.0 does not give. If the gateway's and the client's clock were both over a minute behind those of the leaders, the sample was too recent.
+Only a record that was still in the cluster could show that. Archived records were skipped, and so were expired ones, without `TrimmedDataAccessException`.
+
+**Fix.** The sample now needs evidence: the shard's last record up to it must be known to precede the time. That record can be in the cluster or in the archive.
+For an expired one, the shard's header now has the time too, from format version 10 on. An expired parent leaves no record, so the time must follow that of the resharding, which the controller's leader has stored.
+
+Asking a leader for its clock was rejected. A node keeps the clock of its start, and the leader that dated a record need not lead any more, whereas the record's own time is what the request is compared with.
+
+**Tests.** The four tests in `feed/src/stream_tests.rs` whose names continue `test_wrong_age_of_a_start_time` with an archived or expired record or parent fail without the fix. No clock of a real process was shifted.
+
+**Cost.** Only while sequences are over a minute ahead, or the clocks that far behind, GetShardIterator reads up to two more blocks of the archive, and fails if it cannot.
+Without evidence the reader starts where release 0.2.0 does, and so can get a needless `TrimmedDataAccessException`. That concerns a header from before format version 10, and a time before the oldest record that an archive still has.
+
 **What remains.** Empty pages still come first if over 128 pages precede the time, which needs a lead of seconds on a busy shard, or a slow archive. No record is skipped.
-If the gateway's and the client's clock are both over a minute behind those of the leaders, expired or archived records of that difference can be skipped.
+One record stands for all earlier ones. So if one leader's clock is over a minute ahead of the gateway's, the client's and another leader's, its earlier records are placed by their real age and not by their dates.

@@ -159,9 +159,7 @@ impl<'a, H: FeedHost> Retention<'a, H> {
     async fn trim_shard(&self, shard_index: u16, [after, through]: [StreamPosition; 2]) -> StreamResult<()> {
         let range = StreamSeries::Shard(shard_index).build_range(self.table.feed_id, after, through);
         match self.table.find_entry(range, Direction::Backward).await? {
-            Some(StreamEntry::Record(last)) => {
-                self.table.delete_records(shard_index, after, last.origin.get_position()).await
-            }
+            Some(StreamEntry::Record(last)) => self.table.delete_records(shard_index, after, last.origin).await,
             _ => Ok(()),
         }
     }

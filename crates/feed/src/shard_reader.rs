@@ -275,29 +275,57 @@ impl<C: FeedClient> ShardReader<'_, C> {
         Ok(positions.rfind(|&position| position <= through).unwrap_or(block.after))
     }
 
+    /// Returns the wall time of the record at `position`, or `None` if it was deleted together with that time.
+    async fn read_record_time(&self, position: StreamPosition, source: &impl PageSource) -> StreamResult<Option<u64>> {
+        let previous = StreamPosition(position.0 - 1);
+        let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, previous, position);
+        if let Some(StreamEntry::Record(record)) = self.get_table().find_entry(range, Direction::Forward).await? {
+            return Ok(Some(record.origin.unix_ms));
+        }
+        if let (header, Some(unix_ms)) = self.get_table().read_dated_header(self.shard_index).await?
+            && header == position
+        {
+            return Ok(Some(unix_ms));
+        }
+        let read_archive = async {
+            let block = self.find_block(previous).await?.ok_or(StreamError::Unavailable)?;
+            self.read_blocks(&block, previous, 1, source).await
+        };
+        match read_archive.await {
+            Err(StreamError::Trimmed) => Ok(None),
+            result => Ok(result?.first().map(|record| record.origin.unix_ms)),
+        }
+    }
+
+    /// Returns a sequence up to which all records are before `time`, if its `age` is right.
+    async fn estimate_sequence_before(&self, time: StartTime) -> StreamResult<Timestamp> {
+        let Some(age) = time.age else { return Ok(Timestamp::default()) };
+        Ok(self.get_table().find_sample_before(age + age / CLOCK_MARGIN_DIVISOR + START_AGE_MARGIN).await?.delivered)
+    }
+
     /// Returns a sequence up to which no record is from `time` or later.
-    async fn find_sequence_before(&self, time: StartTime) -> StreamResult<Timestamp> {
-        let sequence = time.compute_previous_sequence();
-        let Some(age) = time.age else { return Ok(sequence) };
-        let sample = self.get_table().find_sample_before(age + age / CLOCK_MARGIN_DIVISOR + START_AGE_MARGIN).await?;
-        if sample.delivered <= sequence {
+    async fn find_sequence_before(&self, time: StartTime, source: &impl PageSource) -> StreamResult<Timestamp> {
+        let (sequence, estimate) = (time.compute_previous_sequence(), self.estimate_sequence_before(time).await?);
+        if estimate <= sequence {
             return Ok(sequence);
         }
-        // A record of that time among the older ones shows that the age is wrong.
-        let [after, through] = [sequence, sample.delivered].map(StreamPosition::from_sequence_end);
-        let after = after.max(self.get_table().read_header(self.shard_index).await?).min(through);
-        let range = StreamSeries::Shard(self.shard_index).build_range(self.feed.id, after, through);
-        match self.get_table().find_entry(range, Direction::Backward).await? {
-            Some(StreamEntry::Record(record)) if record.origin.unix_ms >= time.unix_ms => Ok(sequence),
-            _ => Ok(sample.delivered),
-        }
+        // The reader's clocks can be behind the leaders', so the last record that the estimate passes must confirm it.
+        let last = self.find_last_record(StreamPosition::from_sequence_end(estimate), source).await?;
+        let is_confirmed = last.get_sequence() <= sequence
+            || self.read_record_time(last, source).await?.is_some_and(|unix_ms| unix_ms < time.unix_ms);
+        Ok(if is_confirmed { estimate } else { sequence })
     }
 
     /// Fails if the parent of this generation, which has expired, can have had a record from `time` on. Its records reach
     /// up to the barrier, which follows the start of the resharding.
     pub async fn check_parent_records(&self, time: StartTime) -> StreamResult<()> {
         let start = self.feed.start.sequence.ok_or(StreamError::Unavailable)?;
-        let is_later = time.compute_previous_sequence() >= start || self.find_sequence_before(time).await? >= start;
+        // No record of the parent is left to confirm the estimate, so the time of the resharding does.
+        let resharding_time =
+            Duration::from_millis(self.feed.get_stream().map_or(0, |stream| stream.generation_unix_ms));
+        let follows_resharding = Duration::from_millis(time.unix_ms) > resharding_time + START_AGE_MARGIN;
+        let is_later = time.compute_previous_sequence() >= start
+            || (follows_resharding && self.estimate_sequence_before(time).await? >= start);
         if is_later { Ok(()) } else { Err(StreamError::Trimmed) }
     }
 
@@ -338,7 +366,7 @@ impl<C: FeedClient> ShardReader<'_, C> {
     }
 
     /// Returns the cursor for the first page.
-    pub async fn open_cursor(&self, start: ShardStart) -> StreamResult<ShardCursor> {
+    pub async fn open_cursor(&self, start: ShardStart, source: &impl PageSource) -> StreamResult<ShardCursor> {
         let start_position =
             StreamPosition::from_sequence_end(self.feed.start.sequence.ok_or(StreamError::Unavailable)?);
         let mut min_unix_ms = 0;
@@ -354,7 +382,7 @@ impl<C: FeedClient> ShardReader<'_, C> {
             (ShardStart::Oldest, _) => StreamPosition::from_sequence_end(self.get_table().read_horizon().await?),
             (ShardStart::Time(time), _) => {
                 min_unix_ms = time.unix_ms;
-                let position = StreamPosition::from_sequence_end(self.find_sequence_before(time).await?);
+                let position = StreamPosition::from_sequence_end(self.find_sequence_before(time, source).await?);
                 let position = position.max(start_position);
                 self.find_block(position).await.map(|_| position)?
             }

@@ -4,13 +4,15 @@ use crate::FeedClient;
 use crate::client::call_group;
 use coppicedb_model::{Direction, KeyRange, TableId};
 use coppicedb_protocol::{
-    ClientError, ClientRequest, ClientResponse, ClientResult, FeedRequest, FeedResponse, GroupError, Page, ScanRequest,
-    StreamEntry, StreamPosition, StreamRecord, StreamSample, StreamSeries, Timestamp,
+    ChangeOrigin, ClientError, ClientRequest, ClientResponse, ClientResult, FeedRequest, FeedResponse, GroupError,
+    Page, ScanRequest, StreamEntry, StreamPosition, StreamRecord, StreamSample, StreamSeries, Timestamp,
 };
 use std::time::Duration;
 
 /// One call of GetRecords can return a whole block.
 const MAX_BLOCK_RECORD_COUNT: u32 = 1_000;
+/// From this format version on, nodes know [`StreamEntry::DatedHeader`].
+const DATED_HEADER_FORMAT_VERSION: u32 = 10;
 
 /// Why a request to a stream has failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,9 +71,15 @@ impl<C: FeedClient> StreamTable<'_, C> {
 
     /// Returns the position of the last record of a shard that may have been deleted, or 0.
     pub async fn read_header(&self, shard_index: u16) -> StreamResult<StreamPosition> {
+        Ok(self.read_dated_header(shard_index).await?.0)
+    }
+
+    /// Like [`Self::read_header`], with the wall time of that record if the header has it.
+    pub async fn read_dated_header(&self, shard_index: u16) -> StreamResult<(StreamPosition, Option<u64>)> {
         match self.read_first_entry(StreamSeries::Shard(shard_index)).await? {
-            Some(StreamEntry::Header(position)) => Ok(position),
-            _ => Ok(SERIES_START),
+            Some(StreamEntry::Header(position)) => Ok((position, None)),
+            Some(StreamEntry::DatedHeader { position, unix_ms }) => Ok((position, Some(unix_ms))),
+            _ => Ok((SERIES_START, None)),
         }
     }
 
@@ -146,11 +154,16 @@ impl<C: FeedClient> StreamTable<'_, C> {
         &self,
         shard_index: u16,
         after: StreamPosition,
-        last: StreamPosition,
+        last: ChangeOrigin,
     ) -> StreamResult<()> {
-        let series = StreamSeries::Shard(shard_index);
-        self.store_entry(series, SERIES_START, StreamEntry::Header(last)).await?;
-        self.delete_range(series.build_range(self.feed_id, after, last)).await
+        let (series, position) = (StreamSeries::Shard(shard_index), last.get_position());
+        let header = if self.client.is_format_version_active(DATED_HEADER_FORMAT_VERSION) {
+            StreamEntry::DatedHeader { position, unix_ms: last.unix_ms }
+        } else {
+            StreamEntry::Header(position)
+        };
+        self.store_entry(series, SERIES_START, header).await?;
+        self.delete_range(series.build_range(self.feed_id, after, position)).await
     }
 
     /// Deletes the keys of `range` in ascending order.

@@ -32,6 +32,8 @@ struct TestCluster {
     /// Those that the leader gets while a request waits.
     awaited_watermarks: Cell<Watermarks>,
     is_disk_full: Cell<bool>,
+    /// Format version 10 is not active.
+    is_upgrade_pending: Cell<bool>,
     /// A reader's request for an object ends only at its deadline, after which its other requests are refused.
     is_archive_stalled: Cell<bool>,
     is_deadline_exceeded: Cell<bool>,
@@ -154,7 +156,7 @@ impl TestCluster {
     /// Returns the sequences of the first page from `start`.
     fn read_first_page(&self, start: ShardStart) -> StreamResult<Vec<u64>> {
         let page =
-            self.call_reader(async |reader| reader.read_page(reader.open_cursor(start).await?, 100, self).await)?;
+            self.call_reader(async |reader| reader.read_page(reader.open_cursor(start, self).await?, 100, self).await)?;
         Ok(page.records.iter().map(|record| record.origin.sequence.0).collect())
     }
 
@@ -206,6 +208,10 @@ impl TestCluster {
 }
 
 impl FeedClient for TestCluster {
+    fn is_format_version_active(&self, _: u32) -> bool {
+        !self.is_upgrade_pending.get()
+    }
+
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
         if self.is_deadline_exceeded.get() {
             return Err(ClientError::Refused("the deadline has passed".into()));
@@ -501,13 +507,92 @@ fn test_wrong_age_of_a_start_time_skips_no_record() {
     assert_eq!(cluster.read_first_page(build_start(5, Some(0))), Ok(vec![5_000_000]));
 }
 
+/// The reader's clocks are 400 s behind the leaders', so its start time has the age 0.
+#[test]
+fn test_wrong_age_of_a_start_time_reports_an_expired_record() {
+    for is_upgrade_pending in [false, true] {
+        let cluster = TestCluster::new(300);
+        cluster.is_upgrade_pending.set(is_upgrade_pending);
+        cluster.add_record(5_000_000);
+        cluster.sample_for(400);
+        cluster.add_record(405_000_000_000);
+        cluster.trim_records();
+        let page = cluster.read_first_page(build_start(5, Some(0)));
+        assert_eq!(page, Err(StreamError::Trimmed), "is_upgrade_pending={is_upgrade_pending}");
+        let has_dated_header = (cluster.items.borrow().values())
+            .any(|item| matches!(StreamEntry::from_item(item), StreamEntry::DatedHeader { .. }));
+        assert_eq!(has_dated_header, !is_upgrade_pending);
+    }
+}
+
+/// Archives three records that are 400 s apart, each in its own object. Returns their sequences.
+fn archive_three_records(retention_seconds: u64, sequence_lead: u64) -> (TestCluster, [u64; 3]) {
+    let cluster = TestCluster::new(retention_seconds);
+    let sequences = [5, 400_000, 800_000].map(|unix_ms| {
+        cluster.add_record_at(sequence_lead + unix_ms * 1_000_000, unix_ms);
+        cluster.sample_for(400);
+        assert!(cluster.move_records());
+        sequence_lead + unix_ms * 1_000_000
+    });
+    (cluster, sequences)
+}
+
+#[test]
+fn test_wrong_age_of_a_start_time_skips_no_archived_record() {
+    let (cluster, sequences) = archive_three_records(3_600, 0);
+    for (index, unix_ms) in [5, 400_000, 800_000].into_iter().enumerate() {
+        for age_seconds in [0, 400, 800] {
+            let first_sequence =
+                cluster.read_first_page(build_start(unix_ms, Some(age_seconds))).map(|page| page.first().copied());
+            assert_eq!(first_sequence, Ok(Some(sequences[index])), "unix_ms={unix_ms}, age_seconds={age_seconds}");
+        }
+    }
+}
+
+/// Deletes the object of the first of three records, which are then 1,200, 800 and 400 s old.
+fn expire_first_archived_record(sequence_lead: u64) -> (TestCluster, [u64; 3]) {
+    let (cluster, sequences) = archive_three_records(1_000, sequence_lead);
+    cluster.trim_records();
+    // This only shortens the interval of the listings, since no later pass advances the horizon.
+    cluster.change_feed(|feed| feed.retention_seconds = 1);
+    assert!(cluster.delete_expired_objects());
+    assert_eq!(cluster.read_sequences(0), Err(StreamError::Trimmed));
+    (cluster, sequences)
+}
+
+#[test]
+fn test_wrong_age_of_a_start_time_reports_a_record_that_has_expired_from_the_archive() {
+    let (cluster, _) = expire_first_archived_record(0);
+    assert_eq!(cluster.read_first_page(build_start(5, Some(800))), Err(StreamError::Trimmed));
+}
+
+#[test]
+fn test_start_time_in_the_archive_succeeds_although_sequences_are_a_day_ahead() {
+    let (cluster, sequences) = expire_first_archived_record(SEQUENCE_LEAD);
+    assert_eq!(cluster.read_first_page(build_start(700_000, Some(500))), Ok(vec![sequences[2]]));
+    assert_eq!(cluster.read_first_page(build_start(1_100_000, Some(100))), Ok(vec![]));
+}
+
+#[test]
+fn test_wrong_age_of_a_start_time_reports_an_expired_parent() {
+    let cluster = TestCluster::new(3_600);
+    cluster.change_feed(|feed| feed.start.sequence = Some(Timestamp(SEQUENCE_LEAD)));
+    cluster.watermarks.set(build_watermarks(SEQUENCE_LEAD, true));
+    cluster.sample_for(400);
+    let check_time = |unix_ms, age_seconds| {
+        let time = StartTime { unix_ms, age: Some(Duration::from_secs(age_seconds)) };
+        cluster.call_reader(async |reader| reader.check_parent_records(time).await)
+    };
+    assert_eq!([check_time(0, 0), check_time(300_000, 100)], [Err(StreamError::Trimmed), Ok(())]);
+}
+
 #[test]
 fn test_first_page_from_a_time_is_not_empty_although_sequences_are_ahead() {
     let cluster = TestCluster::new(3_600);
     (1..=3_000).for_each(|unix_ms| cluster.add_record_at(SEQUENCE_LEAD + unix_ms, unix_ms));
     for unix_ms in [1, 17, 2_999] {
         let page = cluster.call_reader(async |reader| {
-            let cursor = reader.open_cursor(build_start(unix_ms, None)).await?;
+            let cursor = reader.open_cursor(build_start(unix_ms, None), &cluster).await?;
             reader.read_page(reader.skip_earlier_records(cursor, &cluster).await, 2, &cluster).await
         });
         assert_eq!(
@@ -522,7 +607,8 @@ fn test_latest_position_of_an_ended_shard_waits_until_no_write_can_precede_its_e
     let cluster = TestCluster::new(3_600);
     cluster.add_record(10);
     cluster.change_feed(|feed| feed.end = Some(FeedBarrier { feed_version: 1, sequence: Some(Timestamp(20)) }));
-    let open_latest = || cluster.call_reader(async |reader| Ok(reader.open_cursor(ShardStart::Latest).await?.position));
+    let open_latest =
+        || cluster.call_reader(async |reader| Ok(reader.open_cursor(ShardStart::Latest, &cluster).await?.position));
     assert_eq!(open_latest(), Err(StreamError::Stalled));
     cluster.awaited_watermarks.set(build_watermarks(20, true));
     assert_eq!(open_latest(), Ok(StreamPosition::from_sequence_end(Timestamp(20))));

@@ -345,17 +345,17 @@ impl<B: Backend> Call<'_, B> {
         let cursor = match start {
             ShardStart::Latest if generation.0.get_end_sequence().is_none() => {
                 // An ended shard makes no later write visible, so `open_cursor` would wait until its deadline.
-                match select(pin!(reader.open_cursor(start)), pin!(self.wait_for_end(generation.0.id))).await {
+                match select(pin!(reader.open_cursor(start, self)), pin!(self.wait_for_end(generation.0.id))).await {
                     Either::Left((cursor, _)) => {
                         let cursor = cursor?;
                         history.last_record = Some(reader.find_last_record(cursor.position, self).await?);
                         cursor
                     }
-                    Either::Right((feed, _)) => ShardReader { feed: &feed, ..reader }.open_cursor(start).await?,
+                    Either::Right((feed, _)) => ShardReader { feed: &feed, ..reader }.open_cursor(start, self).await?,
                 }
             }
-            ShardStart::Time(_) => reader.skip_earlier_records(reader.open_cursor(start).await?, self).await,
-            _ => reader.open_cursor(start).await?,
+            ShardStart::Time(_) => reader.skip_earlier_records(reader.open_cursor(start, self).await?, self).await,
+            _ => reader.open_cursor(start, self).await?,
         };
         Ok(json!({ "ShardIterator": self.format_iterator(ShardIterator { stream, shard_id, cursor, history }) }))
     }

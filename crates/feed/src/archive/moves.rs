@@ -66,11 +66,12 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
     ) -> ArchiveResult<bool> {
         let (series, block_bytes) = (StreamSeries::Shard(shard_index), self.config.object_bytes / BLOCKS_PER_OBJECT);
         let after = table.read_header(shard_index).await?;
-        let mut builder = ObjectBuilder::new(after);
+        let (mut builder, mut last) = (ObjectBuilder::new(after), None);
         loop {
             let range = series.build_range(table.feed_id, builder.last, StreamPosition::from_sequence_end(through));
             let (records, is_limit_reached) = table.read_records(range, block_bytes).await?;
             builder.add_block(&records);
+            last = records.last().map(|record| record.origin).or(last);
             if !is_limit_reached {
                 break;
             }
@@ -83,7 +84,7 @@ impl<H: FeedHost + ObjectClient> Pass<'_, H> {
         if builder.record_bytes < block_bytes || table.read_header(shard_index).await? != after {
             return Ok(false);
         }
-        let last = builder.last;
+        let Some(last) = last else { return Ok(false) };
         let (name, content, blocks) =
             builder.finish_object(&format_shard_directory(self.map.cluster_id, table.feed_id, shard_index));
         self.host.put_object(&self.archive.location, &name, content).await?;

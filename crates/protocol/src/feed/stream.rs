@@ -231,6 +231,9 @@ pub enum StreamEntry {
     Horizon(Timestamp),
     /// An element of [`StreamSeries::Blocks`].
     Block(StreamBlock),
+    /// A header with the [`ChangeOrigin::unix_ms`] of its record. Since format version 10.
+    #[allow(missing_docs)]
+    DatedHeader { position: StreamPosition, unix_ms: u64 },
 }
 
 impl StreamEntry {
@@ -246,7 +249,7 @@ impl StreamEntry {
     pub fn to_value(&self) -> FeedValue {
         let version = match self {
             Self::Record(record) => record.origin.sequence,
-            Self::Header(position) => position.get_sequence(),
+            Self::Header(position) | Self::DatedHeader { position, .. } => position.get_sequence(),
             Self::Sample(_) | Self::Block(_) => Timestamp::default(),
             Self::Horizon(sequence) => *sequence,
         };

@@ -176,9 +176,11 @@ impl Consumer {
         let reader = ShardReader { client: &self.host, feed, shard_index: shard.index };
         let read_page = async {
             let cursor = match shard.cursor {
-                None => reader.open_cursor(ShardStart::Oldest).await?,
+                None => reader.open_cursor(ShardStart::Oldest, &self.host).await?,
                 // A consumer that restarts has only its position.
-                Some(cursor) if rng.u8(..8) == 0 => reader.open_cursor(ShardStart::After(cursor.position)).await?,
+                Some(cursor) if rng.u8(..8) == 0 => {
+                    reader.open_cursor(ShardStart::After(cursor.position), &self.host).await?
+                }
                 Some(cursor) => cursor,
             };
             shard.cursor = Some(cursor);
