@@ -12,4 +12,7 @@
 
 **Secrets in an object store's errors.** An error document can repeat the session token, also in hexadecimal, and the library prints the endpoint with its password.
 An error now keeps only the document's code, message and request id, and has neither the user information of a URL nor the location's token (`test_error_has_neither_the_session_token_nor_the_password_of_the_endpoint`).
-A token from the node's own credentials is not searched for, so it would still appear if a server put it into the message, or into a body that is not XML.
+
+A token from the node's own credentials still appeared if a server put it into the message, or into a body that is not XML. The library fetches and renews that token, so the code that formats the error never knew it.
+The HTTP client now takes the token from each request's header, and removes it from the body of an error before the library sees that. It removes every part of at least 8 bytes, because a server can truncate the token or escape its `/` and `+`.
+It reads about 64 KB of such a body at most. A token that a server encodes as a whole, such as in hexadecimal, is not recognized in a message. The test is `test_error_has_no_part_of_the_session_token_of_the_node`.

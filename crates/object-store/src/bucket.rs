@@ -212,6 +212,30 @@ mod tests {
     }
 
     #[test]
+    fn test_error_has_no_part_of_the_session_token_of_the_node() {
+        const TOKEN: &str = "hiddenIQoJb3JpZ2lu/hiddenX2VjEPr8wEaCX+hiddenVzLWVhc3QtMS==";
+        let read_variable = |name: &str| match name {
+            "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY" => Some("dummy".into()),
+            "AWS_SESSION_TOKEN" => Some(TOKEN.into()),
+            "AWS_EC2_METADATA_DISABLED" => Some("true".into()),
+            _ => None,
+        };
+        let escaped_token = TOKEN.replace('/', "%2F").replace('+', "&#43;");
+        for (status, body) in [
+            ("400 Bad Request", format!("<Error><Message>bad token {TOKEN}; renew it</Message></Error>")),
+            ("403 Forbidden", format!("bad token {escaped_token}; renew it")),
+            ("400 Bad Request", format!("bad token {}...; renew it", &TOKEN[..30])),
+        ] {
+            let (url, _requests) = start_server(move |_| format!("{status}\r\n\r\n{body}"));
+            let access = S3Access { uses_node_credentials: true, ..create_access(url) };
+            let bucket = open_bucket("bucket", &access, Arc::default(), read_variable).unwrap();
+            let error = put_object(&bucket).unwrap_err().to_string();
+            assert!(error.contains("bad token ") && error.contains("; renew it"), "error={error}");
+            assert!(!error.contains("hidden"), "error={error}");
+        }
+    }
+
+    #[test]
     fn test_node_credentials_are_fetched_and_renewed() {
         let mut key_count = 0;
         let (credentials_url, _) = start_server(move |_| {

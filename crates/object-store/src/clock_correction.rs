@@ -2,6 +2,7 @@
 //!
 //! The library signs with the local clock and has no setting for that, so its requests are signed again here.
 
+use crate::redaction::redact_response;
 use crate::server_clock::ServerClock;
 use async_trait::async_trait;
 use aws_sigv4::http_request::{
@@ -22,6 +23,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 /// A refusal is attributed to the date if the server's clock differs by more. S3 tolerates 15 minutes.
 const MIN_SKEW_SECONDS: u64 = 4 * 60;
+const SESSION_TOKEN_HEADER: &str = "x-amz-security-token";
 const BODY_DIGEST_HEADER: &str = "x-amz-content-sha256";
 
 /// Creates the HTTP client of one bucket.
@@ -66,11 +68,13 @@ impl CorrectingClient {
                 self.sign_request(&mut request, SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds as u64));
             result.await.map_err(|error| HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(error)))?;
         }
-        let sent_at = Instant::now();
+        let (sent_at, token) = (Instant::now(), request.headers().get(SESSION_TOKEN_HEADER).cloned());
         let response = self.client.execute(request).await?;
         // An error can be that of a proxy.
         if response.status().is_success() {
             self.settings.server_clock.record_response(sent_at, response.headers());
+        } else if let Some(token) = token {
+            return Ok(redact_response(response, token.as_bytes()).await);
         }
         Ok(response)
     }
@@ -93,7 +97,7 @@ impl CorrectingClient {
 
         let headers = request.headers_mut();
         let body_digest = headers.remove(BODY_DIGEST_HEADER).ok_or("the request has no digest of its body")?;
-        for name in [AUTHORIZATION.as_str(), "x-amz-date", "x-amz-security-token"] {
+        for name in [AUTHORIZATION.as_str(), "x-amz-date", SESSION_TOKEN_HEADER] {
             headers.remove(name);
         }
         let headers = request.headers().iter().filter_map(|(name, value)| Some((name.as_str(), value.to_str().ok()?)));
