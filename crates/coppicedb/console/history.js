@@ -7,7 +7,8 @@ import { formatInteger, formatTime } from "./format.js";
 const SAMPLE_SECONDS = 60;
 const DAY_SECONDS = 86_400;
 const MAX_COLUMN_COUNT = 120;
-const MAX_ROW_COUNT = 8;
+const BUSIEST_ROW_COUNT = 8;
+const SLOWEST_ROW_COUNT = 3;
 const MAX_EVENT_COUNT = 10;
 
 /** @type {HistoryResponse} */
@@ -17,6 +18,7 @@ let history = { unix_seconds: 0, samples: [], events: [] };
 const formatLatency = (timeMs) => `${timeMs < 10 ? timeMs.toFixed(1) : formatInteger(timeMs)} ms`;
 /** @param {number} unixSeconds */
 const formatMinute = (unixSeconds) => formatTime(unixSeconds * 1000).slice(0, 5);
+const showsAllRows = () => /** @type {HTMLInputElement} */ (getControl("history-all-rows")).checked;
 
 /** Returns the time from which the next request needs samples. */
 export function getHistoryCursor() {
@@ -27,7 +29,11 @@ export function getHistoryCursor() {
 export function addHistory(response) {
   const [firstTime, oldestTime] = [response.samples[0].unix_seconds, response.unix_seconds - DAY_SECONDS];
   const keptSamples = history.samples.filter(({ unix_seconds: time }) => oldestTime < time && time < firstTime);
-  history = { ...response, samples: [...keptSamples, ...response.samples] };
+  // The node no longer has the events from before its restart.
+  const firstEventTime = response.events.at(0)?.unix_seconds ?? 0;
+  const keptEvents = history.events.filter(({ unix_seconds: time }) => oldestTime < time && time < firstEventTime);
+  const events = [...keptEvents, ...response.events];
+  history = { ...response, samples: [...keptSamples, ...response.samples], events };
   renderHistory();
 }
 
@@ -68,7 +74,7 @@ export function updateChartTooltip(event) {
 
 /**
  * Returns a table with a row for each operation or table.
- * @param {"operations" | "tables"} kind @param {{ time: number, samples: HistorySample[] }[]} columns
+ * @param {"operations" | "tables"} kind @param {{ period: string, samples: HistorySample[] }[]} columns
  */
 function createSeriesTable(kind, columns) {
   const samples = columns.flatMap((column) => column.samples);
@@ -77,18 +83,21 @@ function createSeriesTable(kind, columns) {
   const names = new Set(samples.flatMap((sample) => Object.keys(sample[kind])));
   const rows = [...names].map((name) => ({ name, total: combineSummaries(listSummaries(samples, name)) }));
   rows.sort((left, right) => right.total.request_count - left.total.request_count);
+  const slowestRows = [...rows].sort((left, right) => right.total.max_ms - left.total.max_ms);
+  const leadingRows = new Set([...rows.slice(0, BUSIEST_ROW_COUNT), ...slowestRows.slice(0, SLOWEST_ROW_COUNT)]);
+  const rowCount = showsAllRows() ? Infinity : leadingRows.size;
   const headings = [kind === "tables" ? "Table" : "Operation", "Load", "Requests", "p99", "Slowest", "Failed"];
-  return createTable(headings, rows, MAX_ROW_COUNT, ({ name, total }) => {
-    const cells = columns.map(({ time, samples }) => ({ time, ...combineSummaries(listSummaries(samples, name)) }));
-    const loads = cells.map(({ time, request_count: value }) => ({
+  return createTable(headings, [...new Set([...leadingRows, ...rows])], rowCount, ({ name, total }) => {
+    const cells = columns.map(({ period, samples }) => ({ period, ...combineSummaries(listSummaries(samples, name)) }));
+    const loads = cells.map(({ period, request_count: value }) => ({
       value,
-      label: `${formatMinute(time)}: ${formatInteger(value)} requests`,
+      label: `${period}: ${formatInteger(value)} requests`,
     }));
-    const latencies = cells.map(({ time, p99_ms: value, max_ms: maxMs }) => ({
+    const latencies = cells.map(({ period, p99_ms: value, max_ms: maxMs }) => ({
       value,
-      label: `${formatMinute(time)}: p99 up to ${formatLatency(value)}, slowest ${formatLatency(maxMs)}`,
+      label: `${period}: p99 up to ${formatLatency(value)}, slowest ${formatLatency(maxMs)}`,
     }));
-    const slowestTime = cells.find((cell) => cell.max_ms === total.max_ms)?.time ?? 0;
+    const slowestTime = samples.find((sample) => sample[kind][name]?.max_ms === total.max_ms)?.unix_seconds ?? 0;
     return [
       name,
       createChart("info", loads),
@@ -108,7 +117,7 @@ function describeBusiestTable() {
     counts.set(name, (counts.get(name) ?? 0) + summary.request_count);
   }
   const [name] = [...counts].sort((left, right) => right[1] - left[1]).at(0) ?? [];
-  return name === undefined ? "" : `Busiest table: ${name}`;
+  return name === undefined ? "" : `Busiest table here: ${name}`;
 }
 
 export function renderHistory() {
@@ -118,9 +127,13 @@ export function renderHistory() {
   const columns = Array.from({ length: sampleCount / samplesPerColumn }, (_, index) => {
     const time = startTime + index * samplesPerColumn * SAMPLE_SECONDS;
     const endTime = time + samplesPerColumn * SAMPLE_SECONDS;
-    return { time, samples: history.samples.filter(({ unix_seconds: start }) => time <= start && start < endTime) };
+    const lastMinute = samplesPerColumn > 1 ? `–${formatMinute(endTime - SAMPLE_SECONDS)}` : "";
+    const period = formatMinute(time) + lastMinute;
+    return { period, samples: history.samples.filter(({ unix_seconds: start }) => time <= start && start < endTime) };
   });
   const hasRequests = columns.some(({ samples }) => samples.some((sample) => Object.keys(sample.operations).length));
+  const firstTime = history.samples.at(0)?.unix_seconds ?? 0;
+  renderInto("history-start", firstTime > startTime ? `Recorded only since ${formatMinute(firstTime)}.` : "");
   renderInto("busiest-table", describeBusiestTable());
   renderInto(
     "history",
@@ -129,7 +142,7 @@ export function renderHistory() {
       : [createNote("This node has received no request in that period.")]),
   );
   const events = history.events.filter((event) => event.unix_seconds >= startTime).reverse();
-  const table = createTable(["Time", "Event"], events, MAX_EVENT_COUNT, (event) => [
+  const table = createTable(["Time", "Event"], events, showsAllRows() ? Infinity : MAX_EVENT_COUNT, (event) => [
     formatTime(event.unix_seconds * 1000),
     event.message,
   ]);

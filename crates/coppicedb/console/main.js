@@ -146,6 +146,8 @@ async function refreshViews() {
       callAdmin("history", { since_unix_seconds: getHistoryCursor() }).then(addHistory),
     ]);
     renderActivity(activity, status);
+    const busiestTable = activity.busiest_table;
+    renderInto("cluster-busiest-table", busiestTable ? `Busiest table of the cluster: ${busiestTable}` : "");
     if (!status.tables.includes(defaultTable ?? "") && status.tables.includes(activity.busiest_table ?? "")) {
       defaultTable = activity.busiest_table;
       isRefreshRequested = true;
@@ -197,7 +199,7 @@ getElement("collapse").addEventListener("click", () => {
   refreshTree().catch(handleError);
 });
 getElement("history").addEventListener("pointermove", updateChartTooltip);
-getElement("history-period").addEventListener("change", renderHistory);
+for (const id of ["history-period", "history-all-rows"]) getElement(id).addEventListener("change", renderHistory);
 getElement("node-filter").addEventListener("input", () => status && renderNodes(status));
 getElement("table-filter").addEventListener("input", () => status && selectTable(status.tables));
 getElement("table").addEventListener("change", () => (location.hash = getControl("table").value));

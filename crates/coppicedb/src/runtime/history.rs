@@ -1,15 +1,21 @@
 //! A day of this process's requests by minute, and of the cluster's events. It is kept in memory only.
 
 use super::request_counts::{Counts, RequestCounts, Summary};
+use super::routes::fetch_health;
 use super::shared::SharedState;
+use coppicedb_controller::AdminResponse;
 use coppicedb_model::TableId;
-use coppicedb_protocol::{ClusterMap, NodeRecord, NodeState};
+use coppicedb_protocol::{ClusterMap, NodeRecord, NodeState, TableKind};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, MutexGuard};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A collection that is later than this shows a pause of the process.
+const MAX_COLLECTION_DELAY: Duration = Duration::from_millis(1_500);
+/// Failed requests share one event while they are at most this far apart.
+const MAX_FAILURE_GAP_SECONDS: u64 = 60;
 const SAMPLE_SECONDS: u64 = 60;
 const MAX_SAMPLE_COUNT: usize = 24 * 60;
 const MAX_EVENT_COUNT: usize = 1_000;
@@ -28,6 +34,28 @@ struct Sample {
 struct Event {
     unix_seconds: u64,
     message: String,
+}
+
+/// Failed requests that follow each other closely.
+#[derive(Clone, Copy)]
+struct FailurePeriod {
+    first_unix_seconds: u64,
+    last_unix_seconds: u64,
+    failure_count: u64,
+}
+
+impl FailurePeriod {
+    fn create_event(self) -> Event {
+        let Self { first_unix_seconds, last_unix_seconds, failure_count } = self;
+        let message = match failure_count {
+            1 => "1 request through this node failed".into(),
+            _ => {
+                let duration_seconds = last_unix_seconds - first_unix_seconds + 1;
+                format!("{failure_count} requests through this node failed within {duration_seconds} s")
+            }
+        };
+        Event { unix_seconds: first_unix_seconds, message }
+    }
 }
 
 /// The parameters of the admin operation `history`.
@@ -55,7 +83,12 @@ pub struct History {
     minute_start_seconds: u64,
     samples: VecDeque<Sample>,
     events: VecDeque<Event>,
+    /// The failures of `current_minute` that belong to a period already.
+    observed_failure_count: u64,
+    /// The latest period, which joins `events` when it has ended.
+    failure_period: Option<FailurePeriod>,
     map: Arc<ClusterMap>,
+    is_ready: bool,
 }
 
 fn read_unix_seconds() -> u64 {
@@ -70,6 +103,12 @@ fn describe_state(node: &NodeRecord) -> &'static str {
         NodeState::Draining => "draining",
         NodeState::Removed => "removed",
     }
+}
+
+/// A backup runs for as long as its table of restore points exists.
+fn find_backup_epoch(map: &ClusterMap) -> Option<TableId> {
+    let mut tables = map.tables.values().filter(|table| !table.is_deleting);
+    tables.find(|table| table.get_kind() == TableKind::RestorePoints).map(|table| table.id)
 }
 
 /// Returns what an operator would notice between two maps of a cluster.
@@ -87,6 +126,10 @@ fn list_changes(earlier: &ClusterMap, later: &ClusterMap) -> Vec<String> {
         let tables = map.tables.values().filter(|table| coppicedb_protocol::is_valid_table_name(&table.name));
         let tables = tables.filter(|table| is_missing(table.id, &table.name));
         changes.extend(tables.map(|table| format!("Table {} was {verb}", table.name)));
+    }
+    let [earlier_backup, later_backup] = [earlier, later].map(find_backup_epoch);
+    if earlier_backup != later_backup {
+        changes.push(format!("The backup was {}", if later_backup.is_some() { "started" } else { "stopped" }));
     }
     changes
 }
@@ -108,14 +151,48 @@ impl History {
 
     fn observe_map(&mut self, map: Arc<ClusterMap>, unix_seconds: u64) {
         if !Arc::ptr_eq(&map, &self.map) && !self.map.nodes.is_empty() {
-            let events = list_changes(&self.map, &map).into_iter().map(|message| Event { unix_seconds, message });
-            self.events.extend(events);
-            self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
+            for message in list_changes(&self.map, &map) {
+                self.add_event(Event { unix_seconds, message });
+            }
         }
         self.map = map;
     }
 
+    fn add_event(&mut self, event: Event) {
+        self.events.push_back(event);
+        self.events.drain(..self.events.len().saturating_sub(MAX_EVENT_COUNT));
+    }
+
+    /// Without a quorum the map does not change, so only the node's `problem` and its failed requests show an outage.
+    fn observe_health(&mut self, problem: Option<String>, unix_seconds: u64) {
+        if std::mem::replace(&mut self.is_ready, problem.is_none()) != problem.is_none() {
+            let message =
+                problem.map_or("This node is ready".into(), |problem| format!("This node is not ready: {problem}"));
+            self.add_event(Event { unix_seconds, message });
+        }
+    }
+
+    fn observe_failures(&mut self, unix_seconds: u64) {
+        let has_ended = |period: &mut FailurePeriod| {
+            unix_seconds.checked_sub(period.last_unix_seconds).is_none_or(|gap| gap > MAX_FAILURE_GAP_SECONDS)
+        };
+        if let Some(period) = self.failure_period.take_if(has_ended) {
+            self.add_event(period.create_event());
+        }
+        let total_count = self.current_minute.0.values().map(|counts| counts.failure_count).sum();
+        let new_count = total_count - std::mem::replace(&mut self.observed_failure_count, total_count);
+        if new_count > 0 {
+            let (first_unix_seconds, earlier_count) = self
+                .failure_period
+                .map_or((unix_seconds, 0), |period| (period.first_unix_seconds, period.failure_count));
+            let failure_count = earlier_count + new_count;
+            self.failure_period =
+                Some(FailurePeriod { first_unix_seconds, last_unix_seconds: unix_seconds, failure_count });
+        }
+    }
+
     fn advance_time(&mut self, unix_seconds: u64) {
+        self.observe_failures(unix_seconds);
         let minute_start_seconds = unix_seconds - unix_seconds % SAMPLE_SECONDS;
         if minute_start_seconds == self.minute_start_seconds {
             return;
@@ -123,6 +200,7 @@ impl History {
         if self.minute_start_seconds != 0 {
             self.samples.push_back(self.create_sample());
             self.previous_minute = std::mem::take(&mut self.current_minute);
+            self.observed_failure_count = 0;
         }
         self.minute_start_seconds = minute_start_seconds;
         // A clock that was set back would otherwise leave the samples out of order.
@@ -148,7 +226,10 @@ impl History {
     pub fn create_response(&self, request: &HistoryRequest) -> HistoryResponse {
         let samples = self.samples.iter().filter(|sample| sample.unix_seconds >= request.since_unix_seconds);
         let samples = samples.cloned().chain([self.create_sample()]).collect();
-        HistoryResponse { unix_seconds: read_unix_seconds(), samples, events: self.events.clone().into() }
+        let mut events =
+            Vec::from_iter(self.events.iter().cloned().chain(self.failure_period.map(FailurePeriod::create_event)));
+        events.sort_by_key(|event| event.unix_seconds);
+        HistoryResponse { unix_seconds: read_unix_seconds(), samples, events }
     }
 
     /// Returns the totals of reads and of writes of up to `max_count` tables. The recently busiest have precedence.
@@ -173,10 +254,31 @@ impl History {
 
 /// Keeps the history of `shared` current, for ever.
 pub async fn record_history(shared: Arc<SharedState>) {
-    loop {
-        drop(History::collect_changes(&shared));
-        tokio::time::sleep(COLLECTION_INTERVAL).await;
-    }
+    let lock_history = || shared.history.lock().expect("a panic ends the process");
+    lock_history().add_event(Event { unix_seconds: read_unix_seconds(), message: "This node started".into() });
+    let record_changes = async {
+        loop {
+            let started_at = Instant::now();
+            drop(History::collect_changes(&shared));
+            tokio::time::sleep(COLLECTION_INTERVAL).await;
+            let delay = started_at.elapsed().saturating_sub(COLLECTION_INTERVAL);
+            if delay > MAX_COLLECTION_DELAY {
+                let message = format!("This node did not run for at least {} s", delay.as_secs());
+                lock_history()
+                    .add_event(Event { unix_seconds: read_unix_seconds().saturating_sub(delay.as_secs()), message });
+            }
+        }
+    };
+    // A shard that is blocked delays its answer, which must not delay the samples.
+    let record_health = async {
+        loop {
+            if let Ok(AdminResponse::Health(health)) = fetch_health(&shared).await {
+                lock_history().observe_health(health.problem, read_unix_seconds());
+            }
+            tokio::time::sleep(COLLECTION_INTERVAL).await;
+        }
+    };
+    tokio::join!(record_changes, record_health);
 }
 
 #[cfg(test)]
@@ -210,9 +312,8 @@ mod tests {
         assert_eq!((list_write_counts(1), list_write_counts(2)), (vec![(8, 1)], vec![(7, 100), (8, 1)]));
     }
 
-    /// Without a quorum the map does not change, and it is the only source of events.
+    /// Without a quorum the map does not change.
     #[test]
-    #[should_panic(expected = "known issue 684")]
     fn test_minute_in_which_every_request_fails_has_an_event() {
         let mut history = History::default();
         history.advance_time(SAMPLE_SECONDS);
@@ -223,6 +324,27 @@ mod tests {
         history.advance_time(2 * SAMPLE_SECONDS);
         let response = history.create_response(&HistoryRequest { since_unix_seconds: 0 });
         assert_eq!(response.samples[0].operations.len(), 1);
-        assert!(!response.events.is_empty(), "known issue 684");
+        assert!(!response.events.is_empty());
+    }
+
+    #[test]
+    fn test_outage_has_one_event_for_its_failures_in_the_order_of_time() {
+        let mut history = History::default();
+        for unix_seconds in 100..400 {
+            let counts = history.current_minute.0.entry((Some(TableId(1)), Operation::PutItem)).or_default();
+            counts.failure_count +=
+                if (110..175).contains(&unix_seconds) { 10 } else { u64::from(unix_seconds == 390) };
+            history.advance_time(unix_seconds);
+            history.observe_health((115..176).contains(&unix_seconds).then(|| "no quorum".into()), unix_seconds);
+        }
+        let events = history.create_response(&HistoryRequest { since_unix_seconds: 0 }).events;
+        let expected_events = [
+            (100, "This node is ready"),
+            (110, "650 requests through this node failed within 65 s"),
+            (115, "This node is not ready: no quorum"),
+            (176, "This node is ready"),
+            (390, "1 request through this node failed"),
+        ];
+        assert_eq!(Vec::from_iter(events.iter().map(|event| (event.unix_seconds, &*event.message))), expected_events);
     }
 }

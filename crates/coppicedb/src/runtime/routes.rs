@@ -281,7 +281,7 @@ async fn call_admin(shared: &SharedState, request: AdminRequest) -> AdminResult 
 }
 
 /// Returns the health of the node, which is that of its least healthy active shard.
-async fn fetch_health(shared: &SharedState) -> AdminResult {
+pub async fn fetch_health(shared: &SharedState) -> AdminResult {
     let create_input = |reply| CoreInput::Admin(AdminRequest::Health.into(), reply);
     let results = shared.call_shards(shared.get_active_shard_count(), create_input).await;
     let healths = results.into_iter().filter_map(|result| match result {
