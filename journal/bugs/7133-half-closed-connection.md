@@ -16,6 +16,9 @@ through another node. Then the link delivers. In both histories the server recei
 
 - The FIN's distance from the request cannot separate them, since a retransmission carries both in one segment.
 - An interim response makes the second client's kernel send a reset, but the first sends nothing that a proxy passes on. No wait for a reset is long enough, since the same link can hold it.
+- The kernel's acknowledgment of that interim response looked like the missing evidence, so it was measured with plain sockets, 20 times for each case. On a direct connection, a client that had closed only its sending half always
+  acknowledged the byte, and one that had closed always reset. Behind a TCP relay both were always acknowledged, by the relay. A node cannot tell that it is behind one, so it would execute the write of a client that has left.
+- The dating of bug 3 does not help either. It cannot date the first request of a plain connection, which is what `nc -N` sends.
 
 A refusal is true in both histories, and an execution only in the first. No AWS SDK closes its sending half.
 
