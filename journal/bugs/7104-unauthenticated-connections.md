@@ -12,10 +12,29 @@ After that, a few hundred unfinished requests delayed every new connection by 10
 A flood still delayed the clients of its own class. Without TLS, a client's first bytes differ from those of a flood without a key: the node peeks at them, and a head with a known key id and a recent date gets a ticket of a separate set.
 That costs one system call and one parse for each connection. A plain connection holds a third of the 96 KB, so both sets together stay within the bound.
 
-**What remains.** A TLS handshake names no key, so there a client's connection and a flooding one differ only in their address: a flood delays the new connections of its own class, and one from 32 consecutive addresses delays all.
-The same holds for a health check, for a head that arrives in parts, and for a flood that has seen a key id. A flood of new connections also lengthens the listen backlog. Established clients are not affected.
+## New TLS connections and health checks
 
-Two further designs were considered, and not built. A ticket only after the whole ClientHello does not stop a flood that sends one. A shorter lifetime while the tickets are exhausted still delays clients, and brings back bug 156.
+Those still shared their tickets with any flood of their class, because a ClientHello and a health check name no key. Three rules now separate them (`coppicedb/src/runtime/unauthenticated.rs`).
 
-**Tests.** `test_new_connection_replaces_the_oldest_one_without_a_signature` and `test_connections_whose_requests_were_accepted_are_not_replaced` in `coppicedb/tests/process/connections.rs`.
-`test_unfinished_requests_delay_no_connection_from_another_address` and `test_unfinished_requests_delay_no_connection_with_a_known_key` pass, and `test_unfinished_requests_delay_no_connection_from_their_own_address` is expected to fail.
+- A whole ClientHello or a whole plain request gets a ticket of its own set, which an unfinished one cannot take. A waiting connection is peeked at again at growing intervals, because a post-quantum ClientHello needs two packets.
+- A whole plain request needs nothing more from its client, so its holder is evicted after 0.1 s. Connections that idled after one unsigned request had held their tickets for 10 s.
+- A valid signature records its source address. Under TLS, a quarter of the tickets is for those addresses, so a flood from any number of others leaves it free.
+
+One node with `--memory 768MB` and keys had 2,500 stalled connections. This is the time of one `GET /health` on a new connection from the operator's address, once for each case:
+
+| The flood sends | From | Before | After |
+| --- | --- | --- | --- |
+| 100 bytes of a ClientHello | The same address | Over 12 s | 5 ms |
+| A whole ClientHello | 64 other addresses | Over 12 s | 83 ms |
+| A request line, without TLS | The same address | Over 12 s | 1 ms |
+| A whole unsigned request, without TLS | The same address | Over 12 s | 1 ms |
+| A whole ClientHello | The same address | Over 12 s | Over 12 s |
+
+**Cost.** Each new TLS connection has one more system call, and the addresses take 512 KB. The memory bound is unchanged, so an address that has not signed yet has half of the TLS tickets, where it had three quarters.
+
+**What remains** is the last row, and the same flood from the class of an address that has not signed, such as that of a load balancer's health check. It takes more than one connection for each 1.5 MB of `--memory`.
+After its ClientHello, such a connection sends what a client in a burst sends for seconds: nothing. A shorter lifetime would therefore bring back bug 156. Charging a stalled handshake less than 96 KB would only raise the size of the flood, and was not built.
+A flood that has seen a key id still delays plain clients, and a flood of new connections lengthens the listen backlog. Established clients are not affected.
+
+**Tests.** In `coppicedb/tests/process/connections.rs`: `test_new_connection_replaces_the_oldest_one_without_a_signature`, `test_connections_whose_requests_were_accepted_are_not_replaced`, `test_unfinished_hellos_delay_no_tls_connection` and `test_unfinished_requests_delay_no_unsigned_request`.
+Each rule has a test in virtual time in `unauthenticated.rs`, where `test_stalled_handshakes_delay_no_connection_from_their_own_address` is expected to fail.

@@ -283,6 +283,13 @@ impl<B: Backend> Server<B> {
         self.verifier.is_some() && request.is_some_and(|request| self.check_request_head(&request).is_ok())
     }
 
+    /// Returns whether `input` starts with a whole request, which can be answered without further input.
+    pub fn has_complete_request(&self, input: Vec<u8>) -> bool {
+        let input = InputBuffer::Owned(input);
+        let request = Request::parse(&input, None).ok().flatten();
+        request.is_some_and(|request| !request.has_pending_chunks && request.size_bytes <= input.len())
+    }
+
     /// Checks all that can be checked without the body, which decides whether a large one is buffered.
     pub(crate) fn check_request_head(&self, request: &Request<'_>) -> ApiResult {
         match &self.verifier {

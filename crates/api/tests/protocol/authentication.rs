@@ -70,6 +70,19 @@ fn test_known_key_is_recognized_only_in_a_whole_and_recent_head() {
 }
 
 #[test]
+fn test_request_is_complete_only_with_its_whole_body() {
+    run_test(async {
+        let (fixture, _file, _) = start_server();
+        let request = encode_list_tables("OTHER", "secret", SystemTime::now());
+        for length in 0..=request.len() {
+            assert_eq!(fixture.0.has_complete_request(request[..length].into()), length == request.len());
+        }
+        let chunked_head = "POST / HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n";
+        assert!(!fixture.0.has_complete_request(chunked_head.into()));
+    });
+}
+
+#[test]
 fn test_large_body_is_refused_on_its_head_unless_key_and_date_are_valid() {
     run_test(async {
         let (fixture, _file, _) = start_server();

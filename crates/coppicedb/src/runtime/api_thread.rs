@@ -5,9 +5,9 @@ use super::backup::BackupHost;
 use super::balancer::{BALANCE_INTERVAL, Balancer};
 use super::handshake_queue::HandshakeQueue;
 use super::shared::SharedState;
-use super::tls_records::RecordSocket;
+use super::tls_records::{RecordSocket, has_complete_hello};
 use super::unauthenticated::{
-    BufferTickets, MAX_CONNECTION_BYTES, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
+    BufferTickets, FirstInput, MAX_CONNECTION_BYTES, MIN_DESCRIPTOR_LIFETIME, Ticket, UnauthenticatedConnections,
     serve_until_eviction,
 };
 use crate::process::get_open_file_limit;
@@ -26,7 +26,7 @@ const MAX_CONNECTION_COUNT: u64 = 65_536;
 /// Requests are dated by polls of the event loop, so one poll must report every ready socket, of clients and of peers.
 pub const MAX_POLL_EVENT_COUNT: usize = 2 * MAX_CONNECTION_COUNT as usize;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The head of an SDK's request fits.
+/// The head of an SDK's request fits, and so does a ClientHello with a post-quantum key share.
 const MAX_PEEK_BYTES: usize = 4 << 10;
 /// It exceeds a write's deadline by more than the wait for the client that a request's date can leave out.
 const UNKNOWN_SOCKET_AGE: Duration = REQUEST_TIMEOUT.saturating_mul(2);
@@ -177,9 +177,8 @@ async fn prepare_stream(
             let wait_for_input = async {
                 let timeout = server.get_config().transfer_timeout;
                 tokio::time::timeout(timeout, clock.wait_for_input(socket.peek(&mut [0]))).await??;
-                let has_known_key = tls_acceptor.is_none() && server.has_known_key(peek_input(&socket).await?);
-                buffered_connections.acquire_ticket(socket.peer_addr()?.ip(), has_known_key).await;
-                io::Result::Ok(())
+                let classify_input = async || classify_first_input(server, &socket, tls_acceptor.is_some()).await;
+                buffered_connections.acquire_ticket(socket.peer_addr()?.ip(), classify_input).await
             };
             tokio::select! {
                 biased;
@@ -207,12 +206,20 @@ async fn prepare_stream(
     }))
 }
 
-/// Returns the start of the input that has arrived, without consuming it.
-async fn peek_input(socket: &TcpStream) -> io::Result<Vec<u8>> {
+/// Classifies the start of the input that has arrived, without consuming it.
+async fn classify_first_input(
+    server: &Server<NodeBackend>,
+    socket: &TcpStream,
+    is_encrypted: bool,
+) -> io::Result<FirstInput> {
     let mut input = vec![0; MAX_PEEK_BYTES];
     let size_bytes = socket.peek(&mut input).await?;
     input.truncate(size_bytes);
-    Ok(input)
+    if !is_encrypted && server.has_known_key(input.clone()) {
+        return Ok(FirstInput::KnownKey);
+    }
+    let is_complete = if is_encrypted { has_complete_hello(&input) } else { server.has_complete_request(input) };
+    Ok(if is_complete { FirstInput::Complete } else { FirstInput::Incomplete })
 }
 
 /// Registers `socket` with this thread's runtime instead of another's.
@@ -249,18 +256,19 @@ pub struct Acceptor {
 
 impl Acceptor {
     /// `senders` has one entry for each thread of each active shard. Connections without a signed request take at most
-    /// `max_buffered_bytes`.
+    /// the `max_buffered_bytes` of `config`.
     pub fn new(
         listener: TcpListener,
         shared: Arc<SharedState>,
         senders: Vec<Vec<mpsc::UnboundedSender<ClientConnection>>>,
-        max_buffered_bytes: usize,
+        config: &ServerConfig,
     ) -> Self {
         // The other quarter of the file descriptors is for the store and for peers.
         let max_connection_count = (get_open_file_limit() / 4 * 3).min(MAX_CONNECTION_COUNT) as u32;
         let permits = Arc::new(Semaphore::new(max_connection_count as usize));
         let max_unauthenticated_count = max_connection_count.div_ceil(4) as usize;
-        let buffered_connections = Arc::new(BufferTickets::new(max_buffered_bytes / MAX_CONNECTION_BYTES));
+        let buffered_connections =
+            Arc::new(BufferTickets::new(config.max_buffered_bytes / MAX_CONNECTION_BYTES, config.is_encrypted));
         Self {
             listener,
             shared,

@@ -221,7 +221,7 @@ pub fn run_node(options: &NodeOptions) -> Result<()> {
             listen_on_socket("--listen", api_socket)?,
             Arc::clone(&shared),
             connection_senders,
-            server_config.max_buffered_bytes,
+            &server_config,
         );
         tracing::info!(
             version = env!("CARGO_PKG_VERSION"),

@@ -1,4 +1,4 @@
-//! Tells whether a TLS connection has read part of a record, which rustls does not report.
+//! Tells whether a TLS connection has received only part of a record or of its ClientHello, which rustls does not report.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -8,6 +8,18 @@ use tokio::net::TcpStream;
 
 /// A record's header has a type, a version and the payload's length in its last two bytes (RFC 8446, section 5.1).
 const HEADER_BYTES: usize = 5;
+
+const HANDSHAKE_RECORD_TYPE: u8 = 22;
+const CLIENT_HELLO_TYPE: u8 = 1;
+
+/// Returns whether `input` starts with a whole record that holds a whole ClientHello. A handshake message starts with its
+/// type and its length in three bytes (RFC 8446, section 4).
+pub fn has_complete_hello(input: &[u8]) -> bool {
+    let [HANDSHAKE_RECORD_TYPE, _, _, high, low, records @ ..] = input else { return false };
+    let payload = records.get(..usize::from(u16::from_be_bytes([*high, *low])));
+    let Some([CLIENT_HELLO_TYPE, 0, high, low, hello @ ..]) = payload else { return false };
+    hello.len() >= usize::from(u16::from_be_bytes([*high, *low]))
+}
 
 /// The position in a sequence of records.
 #[derive(Default)]
@@ -90,6 +102,18 @@ impl AsyncWrite for RecordSocket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn test_hello_is_complete_only_with_its_whole_message_in_a_whole_record() {
+        let record = [22, 3, 1, 0, 6, 1, 0, 0, 2, 3, 3];
+        assert!(has_complete_hello(&record));
+        assert!((0..record.len()).all(|length| !has_complete_hello(&record[..length])));
+        for index in [0, 4, 5, 6, 7, 8] {
+            let mut changed_record = record;
+            changed_record[index] += 1;
+            assert!(!has_complete_hello(&changed_record), "index={index}");
+        }
+    }
 
     #[test]
     fn test_cursor_finds_record_boundaries_for_every_read_size() {

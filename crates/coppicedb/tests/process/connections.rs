@@ -3,7 +3,7 @@
 use crate::harness::{Process, Sandbox, TIMEOUT, find_metric, wait_until};
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::{fs, net::TcpStream, sync::Arc};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
@@ -82,18 +82,19 @@ fn format_request(operation: &str, parameters: &Value) -> String {
     )
 }
 
+/// Writes the node's certificate, and returns the settings of a client that trusts it.
+fn create_tls_config(sandbox: &Sandbox) -> Arc<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add(sandbox.write_certificate()).unwrap();
+    let builder = ClientConfig::builder_with_provider(coppicedb_rpc::create_crypto_provider());
+    Arc::new(builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth())
+}
+
 /// A node spreads new connections over its threads, and moves them to their shards' threads while its load is light.
 fn check_moving_connections(uses_tls: bool) {
     let sandbox = Sandbox::new();
     let port = sandbox.first_port;
-    let tls_config = uses_tls.then(|| {
-        let mut roots = RootCertStore::empty();
-        roots.add(sandbox.write_certificate()).unwrap();
-        let builder = ClientConfig::builder_with_provider(coppicedb_rpc::create_crypto_provider());
-        Arc::new(
-            builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth(),
-        )
-    });
+    let tls_config = uses_tls.then(|| create_tls_config(&sandbox));
     let (node_arguments, init_arguments) = match uses_tls {
         true => {
             ("--tls-cert-file certificate.pem --tls-key-file key.pem", "--ca-file certificate.pem --endpoint https")
@@ -181,4 +182,36 @@ fn test_burst_of_connections_whose_first_requests_take_seconds_is_served() {
         connections.iter_mut().for_each(|connection| connection.send_text(&request[first_part.len()..]));
         connections.iter_mut().for_each(|connection| _ = connection.read_body());
     }
+}
+
+/// An unfinished request is closed after 10 s at the earliest, so a connection that has waited for that finds it closed.
+fn check_new_connection_beside_unfinished_requests(uses_tls: bool, first_part: &[u8]) {
+    let sandbox = Sandbox::new();
+    let (address, tls_config) = (("127.0.0.1", sandbox.first_port), uses_tls.then(|| create_tls_config(&sandbox)));
+    let arguments = if uses_tls { "--tls-cert-file certificate.pem --tls-key-file key.pem" } else { "" };
+    let _node = sandbox.spawn_node(0, arguments);
+    wait_until("the node listens", || TcpStream::connect(address).is_ok());
+    let mut observer = Connection::open(sandbox.first_port, tls_config.as_ref());
+    observer.fetch_metrics();
+    let sockets: Vec<_> = (0..EXCESS_CONNECTION_COUNT).map(|_| TcpStream::connect(address).unwrap()).collect();
+    sockets.iter().for_each(|mut socket| socket.write_all(first_part).unwrap());
+    wait_until("the node has accepted the connections", || {
+        observer.fetch_metric("coppice_api_connections") > EXCESS_CONNECTION_COUNT as f64
+    });
+    Connection::open(sandbox.first_port, tls_config.as_ref()).fetch_metrics();
+    let is_open = |mut socket: &TcpStream| {
+        socket.set_nonblocking(true).unwrap();
+        socket.read(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+    };
+    assert!(sockets.iter().all(is_open), "the new connection has waited for the end of an unfinished request");
+}
+
+#[test]
+fn test_unfinished_hellos_delay_no_tls_connection() {
+    check_new_connection_beside_unfinished_requests(true, &[22, 3, 1, 2, 0, 1, 0, 1, 252, 3, 3]);
+}
+
+#[test]
+fn test_unfinished_requests_delay_no_unsigned_request() {
+    check_new_connection_beside_unfinished_requests(false, b"GET /health HTTP/1.1\r\n");
 }
