@@ -22,11 +22,12 @@ A wrong clock cannot hide a rollback. If it has stepped back behind the run of t
 
 **Tests.** `test_named_rollback_to_the_time_of_an_unfinished_repair_stops_no_node` failed without the fix, and now runs three orders of the starts. `test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start` checks the limit of the exception.
 The finder's script passes with and without its control.
-`test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_stops_no_node` is expected to fail. The case of half of the nodes on old disks has no test.
+`test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_stops_no_node` and `test_named_rollback_to_an_unfinished_repair_of_most_nodes_stops_no_node` are expected to fail.
 
 **Why both remain.** Each has the input of a rollback that must be refused.
 
 - Node 0 has two runs that do not know of each other, one with node 1 and one with node 2, and the snapshots follow the latter. If the run with node 1 came first, the rollback is correct. If it came later, node 1 was left out.
   Only the clock orders the two runs, so one that has stepped back gives the stamps of the second case.
   An attempt took every stamp that is not of the snapshot's own run for an earlier loss. The expected failure passed, and `test_omitted_node_undoes_no_rollback_to_a_run_that_preceded_its_own` failed.
-- Half of the nodes on old disks are the rollback of `test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start`.
+- Half of the nodes on old disks are the rollback of `test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start`. In both tests, two nodes run on old disks for some seconds while the third is down, and all three then start on those disks with a new name.
+  One test expects the third node's values and the other a refusal, so no rule passes both. The refusal loses nothing, and `--accept-mixed-disks` ends it.

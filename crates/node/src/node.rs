@@ -289,15 +289,18 @@ impl Node {
         if self.host.take_blocked_rejoin() {
             self.run_agent(|agent, now, _| agent.request_activation(now));
         }
-        for (node_id, message) in self.replica_messages.drain(..) {
+        let mut replica_messages = std::mem::take(&mut self.replica_messages);
+        for (node_id, message) in replica_messages.drain(..) {
             let Some(message) = self.peers.rollbacks.screen_replica_output(self.now, node_id, message) else {
                 continue;
             };
+            self.report_synced_sequence(node_id);
             self.peers.send_message(node_id, Message::Replica(message));
             if let Some(report) = self.slowness.take_report(self.now, node_id) {
                 self.peers.send_message(node_id, Message::Slowness(Box::new(report)));
             }
         }
+        self.replica_messages = replica_messages;
         self.tick_rollback_detector();
         self.delegated_replies.release_replies(&self.host, &mut self.peers.loopback);
         self.process_local_work();
@@ -545,8 +548,11 @@ impl Node {
         self.peers.network.flush_frames(self.clock.get_latest(), &mut output.frames);
         self.take_responses(output);
         output.admin_responses.append(&mut self.admin_responses);
-        let storage = self.host.get_storage_mut();
         self.next_sync_at.take_if(|time| *time <= self.now);
+        if self.next_sync_at.is_none() {
+            self.store_peer_sequences();
+        }
+        let storage = self.host.get_storage_mut();
         if let Some(job) = self.next_sync_at.is_none().then(|| storage.take_log_job()).flatten() {
             output.log_jobs.push(job);
             self.next_sync_at = (!self.sync_interval.is_zero()).then(|| self.now + self.sync_interval);

@@ -26,11 +26,13 @@ pub(crate) struct DiskStamp {
     pub counter: u64,
     /// The counter of the latest stamp that followed a change of the node's own replicas or map.
     pub change_counter: u64,
+    /// The highest log sequence that the run is known to have synced, or 0. It can be later than `counter`.
+    pub synced_sequence: u64,
     /// The [`DeclaredHistory::id`] values with which the directory has started, the latest last.
     pub history_ids: Vec<u64>,
 }
 
-/// The node record `disk-lineage`.
+/// The node record `disk-stamps`.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DiskLineage {
     /// The id and the last counter of each run, the latest last.
@@ -41,6 +43,8 @@ pub(super) struct DiskLineage {
     rejoin_start_ms: u64,
     /// Its value in the last run before the latest of `history_ids`.
     snapshot_run_start_ms: u64,
+    /// The id of the last run with a stamp before the latest of `history_ids`, and the end of the log at that time.
+    snapshot_end: Option<(u64, u64)>,
     /// See [`DiskStamp::change_counter`].
     change_counter: u64,
     /// Every stamp up to this counter counts as present.
@@ -68,7 +72,8 @@ impl DiskLineage {
             self.accepted_counter = self.accepted_counter.max(self.runs.remove(0).1);
         }
         let (run_start_ms, change_counter) = (self.run_start_ms, self.change_counter);
-        DiskStamp { run_id, run_start_ms, counter, change_counter, history_ids: self.history_ids.clone() }
+        let history_ids = self.history_ids.clone();
+        DiskStamp { run_id, run_start_ms, counter, change_counter, synced_sequence: 0, history_ids }
     }
 
     /// Notes the start of a process at `unix_ms`, after [`Self::declare_history`].
@@ -97,8 +102,16 @@ impl DiskLineage {
 
     /// Returns whether the directory has had `stamp`, or its groups have replaced what it lost with that stamp.
     pub fn contains_stamp(&self, stamp: &DiskStamp) -> bool {
-        stamp.counter <= self.accepted_counter
-            || self.runs.iter().any(|&(run_id, counter)| run_id == stamp.run_id && stamp.counter <= counter)
+        stamp.counter <= self.accepted_counter || (self.contains_counter(stamp) && !self.is_after_snapshot(stamp))
+    }
+
+    /// Returns whether the directory has stored `stamp`, whatever its run has synced afterwards.
+    pub fn contains_counter(&self, stamp: &DiskStamp) -> bool {
+        self.runs.iter().any(|&(run_id, counter)| run_id == stamp.run_id && stamp.counter <= counter)
+    }
+
+    fn is_after_snapshot(&self, stamp: &DiskStamp) -> bool {
+        self.snapshot_end.is_some_and(|(run_id, sequence)| run_id == stamp.run_id && stamp.synced_sequence > sequence)
     }
 
     /// Notes that each group has a voter with the state that was lost up to `lost_counter`. Returns whether that is new.
@@ -114,13 +127,14 @@ impl DiskLineage {
         self.record_repair(self.get_counter().saturating_add(TRUNCATION_MARGIN));
     }
 
-    /// Has no effect if the directory has already started with the id of `history`.
-    pub fn declare_history(&mut self, history: DeclaredHistory) {
+    /// Has no effect if the directory has already started with the id of `history`. Its log ends at `recovered_sequence`.
+    pub fn declare_history(&mut self, history: DeclaredHistory, recovered_sequence: u64) {
         if self.history_ids.contains(&history.id) {
             return;
         }
         self.history_ids.push(history.id);
         self.snapshot_run_start_ms = self.run_start_ms;
+        self.snapshot_end = self.runs.last().map(|&(run_id, _)| (run_id, recovered_sequence));
         self.history_ids.drain(..self.history_ids.len().saturating_sub(MAX_HISTORY_COUNT));
         if history.accepts_mixed_disks {
             self.peer_stamps.clear();
@@ -135,10 +149,21 @@ impl DiskLineage {
         self.peer_stamps.keys().copied()
     }
 
+    /// Raises the sequence of the stamp of `node_id`, if that is of the run `run_id`. Returns whether it has grown.
+    pub fn observe_sequence(&mut self, node_id: NodeId, run_id: u64, synced_sequence: u64) -> bool {
+        let stamp = self.peer_stamps.get_mut(&node_id).map(|(stamp, _)| stamp);
+        let earlier_stamp = stamp.filter(|stamp| stamp.run_id == run_id && stamp.synced_sequence < synced_sequence);
+        earlier_stamp.map(|stamp| stamp.synced_sequence = synced_sequence).is_some()
+    }
+
     /// Keeps `stamp` if it is the latest of `node_id`, and returns whether it is.
-    pub fn observe_stamp(&mut self, node_id: NodeId, stamp: DiskStamp) -> bool {
-        if self.get_peer_stamp(node_id).is_some_and(|known_stamp| known_stamp.counter >= stamp.counter) {
+    pub fn observe_stamp(&mut self, node_id: NodeId, mut stamp: DiskStamp) -> bool {
+        let known_stamp = self.get_peer_stamp(node_id);
+        if known_stamp.is_some_and(|known_stamp| known_stamp.counter >= stamp.counter) {
             return false;
+        }
+        if let Some(known_stamp) = known_stamp.filter(|known_stamp| known_stamp.run_id == stamp.run_id) {
+            stamp.synced_sequence = stamp.synced_sequence.max(known_stamp.synced_sequence);
         }
         self.update_count += 1;
         self.peer_stamps.insert(node_id, (stamp, self.update_count));
@@ -169,6 +194,20 @@ mod tests {
         copy.record_repair(later_stamps[1].counter);
         assert!(later_stamps.iter().all(|stamp| copy.contains_stamp(stamp)));
         assert!(copy.advance_counter(3, true).counter > later_stamps[1].counter);
+    }
+
+    #[test]
+    fn test_named_snapshot_lacks_a_later_sequence_of_its_run_until_its_repair() {
+        let mut lineage = DiskLineage::default();
+        let stamp = lineage.advance_counter(1, true);
+        lineage.declare_history(DeclaredHistory { id: 1, accepts_mixed_disks: false }, 10);
+        let next_run_stamp = lineage.advance_counter(2, true);
+        assert!(lineage.contains_stamp(&DiskStamp { synced_sequence: 10, ..stamp.clone() }));
+        assert!(lineage.contains_stamp(&DiskStamp { synced_sequence: 11, ..next_run_stamp }));
+        let lost_stamp = DiskStamp { synced_sequence: 11, ..stamp };
+        assert!(!lineage.contains_stamp(&lost_stamp));
+        lineage.record_repair(lost_stamp.counter);
+        assert!(lineage.contains_stamp(&lost_stamp));
     }
 
     #[test]

@@ -8,11 +8,13 @@
 mod inquiry;
 mod lineage;
 mod notices;
+mod sequences;
 mod stamps;
 
 use self::inquiry::{Inquiry, InquiryContext, InquiryVerdict, RolledBackPeer};
 use self::lineage::{DiskLineage, DiskStamp};
 use self::notices::ConflictNotice;
+use self::sequences::{PeerSequence, load_peer_sequences};
 use crate::DeclaredHistory;
 use crate::dispatch::Origin;
 use crate::message::Message;
@@ -29,7 +31,7 @@ use std::time::Duration;
 
 /// The first format version whose nodes exchange stamps.
 const LINEAGE_FORMAT_VERSION: u32 = 10;
-const LINEAGE_RECORD_KEY: &str = "disk-lineage";
+const LINEAGE_RECORD_KEY: &str = "disk-stamps";
 /// The least time between two ticks, and between two queries to one peer.
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The least time between two writes of the record. An idle cluster writes none.
@@ -60,11 +62,15 @@ pub(crate) enum LineageMessage {
         removed_ids: Vec<NodeId>,
         history_ids: Vec<u64>,
         is_lost_before_history: bool,
+        /// The directory has the counter of `lost_stamp`, but its log ended before the sequence.
+        lacks_only_sequence: bool,
     },
     /// The sender works with the receiver, which has lost its stamps up to `lost_counter`.
     Repaired { lost_counter: u64 },
     /// The sender ignores the receiver, whose state is earlier than its own.
     Conflict(ConflictNotice),
+    /// The sender has synced its log up to this sequence.
+    SyncedSequence(u64),
 }
 
 #[derive(Default)]
@@ -81,6 +87,8 @@ struct PeerSession {
     has_replica_output: bool,
     /// The [`RollbackDetector::stamp_version`] that this process of the peer has got.
     announced_version: u64,
+    /// The latest [`LineageMessage::SyncedSequence`] that the peer was sent.
+    reported_sequence: u64,
     queried_at: Option<MonotonicTime>,
     /// The last counter whose loss this process has accepted.
     repaired_counter: Option<u64>,
@@ -99,6 +107,9 @@ pub(crate) struct RollbackDetector {
     has_unstored_stamps: bool,
     /// One of those shows a change. Without a new stamp, an idle node would pass for current after a rollback.
     has_peer_changed: bool,
+    /// The sequences that peers have reported last, the latest first.
+    latest_sequences: Vec<PeerSequence>,
+    has_unstored_sequences: bool,
     /// Enough peers show that the cluster was not rolled back.
     is_confirmed: bool,
     /// Grows whenever an announcement would differ from the previous one.
@@ -128,7 +139,9 @@ impl RollbackDetector {
     ) -> Result<Self, DecodeError> {
         let record = host.get_node_record(LINEAGE_RECORD_KEY).map(|record| decode(record)).transpose()?;
         let mut lineage: DiskLineage = record.unwrap_or_default();
-        history.into_iter().for_each(|history| lineage.declare_history(history));
+        load_peer_sequences(host, &mut lineage)?;
+        let recovered_sequence = host.get_storage().get_synced_sequence().0;
+        history.into_iter().for_each(|history| lineage.declare_history(history, recovered_sequence));
         lineage.begin_run(unix_time.as_millis() as u64, !is_disk_current);
         if host.find_disk_objection() == Some(DiskObjection::TruncatedLog) {
             lineage.record_truncation();
@@ -317,6 +330,7 @@ impl Node {
             LineageMessage::Query(lost_stamp) => {
                 let history_ids = detector.lineage.history_ids.clone();
                 let is_lost_before_history = detector.lineage.is_lost_before_history(&lost_stamp);
+                let lacks_only_sequence = detector.lineage.contains_counter(&lost_stamp);
                 // The restart marker, or the process, was rolled back together with the disk.
                 let is_member = is_known_node(&self.agent, &self.host, node_id) && !self.map.is_node_removed(node_id);
                 if is_member && detector.lineage.require_rejoin(&lost_stamp) {
@@ -338,6 +352,7 @@ impl Node {
                     removed_ids,
                     history_ids,
                     is_lost_before_history,
+                    lacks_only_sequence,
                 };
                 self.send_lineage_message(node_id, answer);
             }
@@ -352,11 +367,14 @@ impl Node {
                 removed_ids,
                 history_ids,
                 is_lost_before_history,
+                lacks_only_sequence,
             } => {
                 let own_id = detector.lineage.history_ids.last().copied();
-                let has_new_history = history_ids.last().is_some_and(|id| {
-                    !lost_stamp.history_ids.contains(id) && !self.create_inquiry_context().is_history_established(*id)
-                });
+                // Sequences are known of few peers, so the others that work under the name can have lost as much.
+                let is_established =
+                    |id| !lacks_only_sequence && self.create_inquiry_context().is_history_established(id);
+                let has_new_history =
+                    history_ids.last().is_some_and(|id| !lost_stamp.history_ids.contains(id) && !is_established(*id));
                 // Of two nodes that have the same new history, or two different ones, either can have the wrong disk.
                 let is_successor = own_id.is_none_or(|id| history_ids.contains(&id) && history_ids.last() != Some(&id));
                 if has_new_history && is_successor {
@@ -381,6 +399,7 @@ impl Node {
                 }
             }
             LineageMessage::Conflict(notice) => self.handle_conflict_notice(node_id, notice),
+            LineageMessage::SyncedSequence(sequence) => detector.observe_peer_sequence(node_id, incarnation, sequence),
         }
     }
 

@@ -513,6 +513,28 @@ fn test_named_rollback_to_an_unfinished_repair_with_a_clock_that_stepped_back_st
     assert_all_nodes_serve(&mut cluster, &tables, 7);
 }
 
+/// Nodes 0 and 1 run on old disks at the time of the snapshots, and node 2 is down. The disks and the flags are those of
+/// [`test_omitted_node_undoes_no_rollback_that_gets_its_name_at_a_second_start`], which must be refused.
+#[test]
+#[should_panic(expected = "known issue 711")]
+fn test_named_rollback_to_an_unfinished_repair_of_most_nodes_stops_no_node() {
+    let (mut cluster, tables, old_images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    cluster.crash_node(2);
+    restore_nodes(&mut cluster, &old_images, &[0, 1], 3 * SECOND);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    cluster.start_node(2);
+    cluster.advance_time(20 * SECOND);
+    assert_all_nodes_serve(&mut cluster, &tables, 1);
+    write_value(&mut cluster, &tables, 0, 2);
+
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &[2, 0, 1], Duration::ZERO);
+    cluster.advance_time(20 * SECOND);
+    assert!(!cluster.iterate_nodes().any(|(_, node)| node.has_rollback_conflict()), "known issue 711");
+    assert_all_nodes_serve(&mut cluster, &tables, 1);
+}
+
 /// The runs are those of [`roll_back_to_unfinished_repair`], but node 0 runs with node 1 after the snapshots. Only the
 /// clock tells the two orders apart.
 #[test]
@@ -583,7 +605,8 @@ fn test_named_rollback_of_a_brief_run_notices_an_omitted_node() {
     }
 }
 
-/// The snapshots are of running nodes, and the cluster stops `delay` after its next writes.
+/// The snapshots are of running nodes, and the cluster stops `delay` after its next writes. Those are concurrent, so the
+/// omitted node logs them before any peer has synced one.
 #[test]
 #[should_panic(expected = "stated limit 420")]
 fn test_named_rollback_by_less_than_the_age_of_the_stamps_notices_an_omitted_node() {
@@ -597,6 +620,96 @@ fn test_named_rollback_by_less_than_the_age_of_the_stamps_notices_an_omitted_nod
         cluster.start_node(OMITTED_INDEX);
         cluster.advance_time(15 * SECOND);
         assert_eq!(count_tables_with_value(&mut cluster, &tables, 0, 1), 0, "{message}");
+    }
+}
+
+/// The snapshots are of running nodes, and the cluster stops a few milliseconds later, before any node has a new stamp.
+#[test]
+fn test_named_rollback_of_two_consecutive_writes_notices_an_omitted_node() {
+    for (node_count, seed) in [3, NODE_COUNT].into_iter().flat_map(|count| (0..8).map(move |seed| (count, seed))) {
+        let (mut cluster, tables, images) = create_cluster_with_images(node_count, seed);
+        let omitted_index = seed as usize % node_count;
+        let host = cluster.get_node(omitted_index).get_replica_host();
+        let table = tables.iter().find(|table| host.has_replica(table.0.root_group_id)).unwrap();
+        let get_last_index = |cluster: &Cluster| {
+            let (_, node) = cluster.iterate_nodes().nth(omitted_index).unwrap();
+            node.get_replica_host().get_status(table.0.root_group_id).unwrap().last_index
+        };
+        for value in 1..3 {
+            let previous_index = get_last_index(&cluster);
+            table.put_items(&mut cluster, 0, 0..1, value);
+            cluster.wait_until(|cluster| get_last_index(cluster) > previous_index);
+            cluster.advance_time(Duration::from_millis(2));
+        }
+        (0..node_count).for_each(|index| cluster.crash_node(index));
+        cluster.disks[omitted_index].lose_power();
+
+        set_history(&mut cluster, 1);
+        let has_name = seed >= 4;
+        cluster.configs[omitted_index].history.take_if(|_| !has_name);
+        let restored_indexes = Vec::from_iter((0..node_count).filter(|&index| index != omitted_index));
+        restore_nodes(&mut cluster, &images, &restored_indexes, Duration::ZERO);
+        cluster.start_node(omitted_index);
+        cluster.advance_time(15 * SECOND);
+        let case = format!("node_count={node_count}, seed={seed}");
+        assert_ne!(list_conflicts(&mut cluster, omitted_index), [], "{case}");
+        // With the same name and few proofs, it takes the proven peers for the wrong disks.
+        assert!(has_name || cluster.get_node(omitted_index).has_rollback_conflict(), "{case}");
+        for index in 0..node_count {
+            assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 2), 0, "{case}, index={index}");
+        }
+        restore_nodes(&mut cluster, &images, &[omitted_index], 20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+/// Returns the images of all nodes under writes of the value 1. They are taken `interval` apart, and lack unsynced data.
+fn create_images_under_writes(cluster: &mut Cluster, tables: &[Table], interval: Duration) -> Vec<DiskImage> {
+    let submit_writes = |cluster: &mut Cluster, duration: Duration| {
+        for table in tables.iter().cycle().take(duration.as_micros() as usize / 100) {
+            table.submit_put(cluster, 0, 0, 1);
+            cluster.advance_time(Duration::from_micros(100));
+        }
+    };
+    submit_writes(cluster, Duration::from_millis(50));
+    let create_image = |index: usize| {
+        submit_writes(cluster, interval);
+        let disk = cluster.disks[index].copy_machine();
+        disk.lose_power();
+        disk.create_image()
+    };
+    (0..NODE_COUNT).map(create_image).collect()
+}
+
+#[test]
+fn test_named_rollback_to_simultaneous_snapshots_under_writes_stops_no_node() {
+    for seed in 0..NODE_COUNT {
+        let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, seed as u64);
+        cluster.slow_disk = Some((seed, Duration::from_millis(7)));
+        let images = create_images_under_writes(&mut cluster, &tables, Duration::ZERO);
+        write_value(&mut cluster, &tables, 0, 2);
+        set_history(&mut cluster, 1);
+        restore_nodes(&mut cluster, &images, &Vec::from_iter(0..NODE_COUNT), Duration::ZERO);
+        cluster.advance_time(15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 1);
+    }
+}
+
+#[test]
+fn test_named_snapshots_that_are_milliseconds_apart_are_refused_until_they_are_accepted() {
+    let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
+    let images = create_images_under_writes(&mut cluster, &tables, Duration::from_millis(5));
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &Vec::from_iter(0..NODE_COUNT), Duration::ZERO);
+    cluster.advance_time(15 * SECOND);
+    (0..NODE_COUNT).for_each(|index| assert_ne!(list_conflicts(&mut cluster, index), [], "index={index}"));
+
+    for history in [Some(DeclaredHistory { id: 2, accepts_mixed_disks: true }), None] {
+        (0..NODE_COUNT).for_each(|index| cluster.crash_node(index));
+        cluster.configs.iter_mut().for_each(|config| config.history = history);
+        (0..NODE_COUNT).for_each(|index| cluster.start_node(index));
+        cluster.advance_time(15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 1);
     }
 }
 

@@ -86,6 +86,10 @@ impl LogWriter {
         self.worker.is_out_of_space
     }
 
+    pub fn can_write_records(&self) -> bool {
+        !self.next_batch.data.is_empty() && self.worker.is_available()
+    }
+
     pub fn take_job(&mut self, is_disk_full: bool) -> Option<LogJob> {
         let has_work = self.is_batch_required || !self.next_batch.data.is_empty();
         // A full disk needs its segments for records.

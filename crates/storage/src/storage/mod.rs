@@ -119,6 +119,11 @@ impl Storage {
         self.log_writer.enable_marker();
     }
 
+    /// Returns whether records have accumulated, and no job is in flight that would delay them.
+    pub fn can_write_records(&self) -> bool {
+        self.log_writer.can_write_records()
+    }
+
     /// Returns the accumulated records as a job, unless there are none or a job is in flight.
     pub fn take_log_job(&mut self) -> Option<LogJob> {
         if self.get_failure().is_some() {
