@@ -197,7 +197,8 @@ pub enum GroupRequest {
     /// or after its ledger key is committed. Idempotent. Answered by `Done` at once: recovery repeats a lost release.
     Release { attempt: AttemptId, keys: Keys },
     /// Drops those of the attempt's intents that no probe has seen, which leaves recovery unable to commit it. Sent only
-    /// by a coordinator that will not commit without a verdict. Idempotent. Answered by `Done`.
+    /// by a coordinator that will not commit without a verdict. Idempotent. Answered by `Probed(None)` if no later probe
+    /// of the keys can succeed, and all their intents are dropped. Otherwise, and by release 0.2.0, answered by `Done`.
     Revoke { attempt: AttemptId, keys: Keys },
     /// Asks whether every key is prepared or committed, and fences the attempt if not. Answered by `Probed`.
     Probe { attempt: AttemptId, keys: Keys },

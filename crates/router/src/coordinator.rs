@@ -23,6 +23,7 @@ use crate::addressing::find_key_indices;
 use crate::cancellation::{Cancellation, can_fail};
 use crate::operation::{Step, Transition, convert_error};
 use crate::resolution::Resolution;
+use crate::revocation::Revocation;
 use coppicedb_protocol::{
     AMBIGUOUS_CALL_REASON, AttemptId, AttemptStatus, ClientError, ClientResponse, ClientResult, FENCING_TRY_NUMBER,
     GroupError, GroupId, GroupRequest, GroupResponse, GroupResult, ItemWrite, Keys, LedgerWrite, MonotonicTime,
@@ -154,10 +155,10 @@ impl Coordinator {
             (_, Ok(GroupResponse::Status(AttemptStatus::Expired))) => {
                 self.finish_with_error(step, ClientError::Unknown("the record of the transaction has expired".into()))
             }
-            _ => {
-                self.revoke_intents(step);
-                Transition::Respond(Err(convert_error(&GroupError::Unknown, true)))
-            }
+            _ => match self.list_revocable_keys() {
+                Some(keys) => Transition::Revoke(Revocation::start(step, self.attempt, keys)),
+                None => Transition::Respond(Err(convert_error(&GroupError::Unknown, true))),
+            },
         }
     }
 
@@ -397,8 +398,10 @@ impl Coordinator {
                 return Transition::Continue;
             }
             self.propose_verdict(step, Verdict::Abort);
-            if self.key_states[self.transaction.writes.len()] != KeyState::Prepared {
-                self.revoke_intents(step);
+            if self.key_states[self.transaction.writes.len()] != KeyState::Prepared
+                && let Some(keys) = self.list_revocable_keys()
+            {
+                step.send_detached(None, GroupRequest::Revoke { attempt: self.attempt, keys });
             }
             Transition::Continue
         } else {
@@ -416,13 +419,10 @@ impl Coordinator {
         step.call_owners(request, None, self.deadline.max(step.now + MIN_DECISION_TIMEOUT));
     }
 
-    /// Unlocks the items of an attempt with a lost vote without a verdict, unless a recoverer has probed them.
-    fn revoke_intents(&self, step: &mut Step<'_>) {
-        if self.delegation.is_probing() {
-            return;
-        }
-        let keys = self.transaction.writes.iter().map(|write| write.key.clone()).collect();
-        step.send_detached(None, GroupRequest::Revoke { attempt: self.attempt, keys });
+    /// Returns the data keys of an attempt with a lost vote, unless it has none or its commit was delegated.
+    fn list_revocable_keys(&self) -> Option<Keys> {
+        let keys: Keys = self.transaction.writes.iter().map(|write| write.key.clone()).collect();
+        (!keys.is_empty() && !self.delegation.is_probing()).then_some(keys)
     }
 
     /// Sets the state of the keys of `prepare`, and returns the indices of its writes.

@@ -21,6 +21,7 @@ mod query_timeouts;
 mod read;
 mod recovery_queue;
 mod resolution;
+mod revocation;
 mod round_trips;
 mod route_cache;
 mod router;

@@ -8,6 +8,7 @@ use crate::calls::{Calls, Owner};
 use crate::coordinator::Coordinator;
 use crate::read::ReadTransaction;
 use crate::resolution::Resolution;
+use crate::revocation::Revocation;
 use crate::scan::Scan;
 use coppicedb_model::Key;
 use coppicedb_protocol::{
@@ -27,6 +28,7 @@ pub(crate) enum Operation {
     Scan(Scan),
     Transaction(Coordinator),
     Resolution(Resolution),
+    Revocation(Revocation),
 }
 
 impl Operation {
@@ -44,6 +46,8 @@ pub(crate) enum Transition {
     Respond(ClientResult),
     /// Answers the client that the transaction committed at the timestamp, and finishes it in the background.
     Commit(Timestamp, Resolution),
+    /// Answers the client that the outcome is unknown, and revokes the attempt in the background.
+    Revoke(Revocation),
     /// Ends the resolution of an attempt whose ledger key is committed, and tells the owners of these data keys.
     ReleaseMarkers(Keys),
     /// Ends without an answer.

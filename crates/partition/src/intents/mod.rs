@@ -59,7 +59,7 @@ impl Intent {
         }
     }
 
-    fn is_revocable(&self) -> bool {
+    pub(crate) fn is_revocable(&self) -> bool {
         !self.is_probed && !matches!(self.record.state, IntentState::Committed | IntentState::Ledger { .. })
     }
 }
@@ -181,7 +181,7 @@ impl Intents {
         self.register_intent(record, slot, pin, staged_item.map(Item::from_encoded), prepared_at, now);
     }
 
-    /// Logs an intent or a marker of a range that has migrated here.
+    /// Logs an intent or a marker of a range that has migrated here. Unless `is_revocable`, it counts as probed.
     pub(crate) fn import_intent(
         &mut self,
         store: &mut dyn GroupStore,
@@ -189,13 +189,15 @@ impl Intents {
         record: IntentRecord,
         staged_item: Option<Bytes>,
         age: Duration,
+        is_revocable: bool,
     ) {
         let attempt = record.attempt;
         let key = record.key.clone();
         self.log_intent(store, now, record, staged_item, age);
         self.table.find_intent(attempt, &key).expect("the intent was just added").is_imported = true;
-        // A handoff does not tell which intents were probed.
-        self.mark_probed(store, attempt, &key);
+        if !is_revocable {
+            self.mark_probed(store, attempt, &key);
+        }
     }
 
     /// Returns whether the data key `key` has an intent of `attempt` that no recoverer can have seen.

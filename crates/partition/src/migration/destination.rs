@@ -64,7 +64,8 @@ impl MigrationDestination<'_> {
                 self.reserve_range(context, id, range, generation, source_clock)
             }
             Step::Stage(chunk) => self.stage_chunk(context, id, chunk),
-            Step::Activate(handoff) => self.activate_range(context, id, handoff),
+            Step::Activate(handoff) => self.activate_range(context, id, handoff, &[]),
+            Step::ActivateWithRevocableIntents(handoff, indexes) => self.activate_range(context, id, handoff, &indexes),
             Step::Discard => self.discard_range(context, id),
             Step::Recovery(_) => unreachable!("the step of a recovery has another reply"),
         }
@@ -151,6 +152,7 @@ impl MigrationDestination<'_> {
         context: &mut LeaderContext<'_>,
         id: MigrationId,
         handoff: Handoff,
+        revocable_indexes: &[usize],
     ) -> Reply {
         let incoming = self.group.migrations.incoming.get(&id);
         // Only a deposed leader lacks a chunk that its group has accepted. Its reply never passes the barrier.
@@ -180,7 +182,8 @@ impl MigrationDestination<'_> {
                 let prepared_at = handoff.prepare_times.get(index).copied().unwrap_or_default();
                 let age = source_clock.expect("every step has a reading").measure_age(prepared_at, context.now);
                 self.group.intents.save_epoch_once(context);
-                self.group.intents.import_intent(context.store, context.now, record, staged_item, age);
+                let is_revocable = revocable_indexes.binary_search(&index).is_ok();
+                self.group.intents.import_intent(context.store, context.now, record, staged_item, age, is_revocable);
             }
             self.group.intents.locks.mark_import();
             self.group.changes.record_change_of_all_keys();

@@ -68,6 +68,8 @@ pub(super) enum Step {
     CheckReceived { chunk_sequence: Option<u64> },
     /// From a group that is being recovered.
     Recovery(RecoveryStep),
+    /// Like `Activate`, with the ascending indexes of the intents that no probe has seen. Since format version 10.
+    ActivateWithRevocableIntents(Handoff, Vec<usize>),
 }
 
 impl Step {
@@ -79,7 +81,13 @@ impl Step {
     pub(super) fn create_check(&self) -> Option<Self> {
         match self {
             Self::Stage(chunk) => Some(Self::CheckReceived { chunk_sequence: Some(chunk.sequence) }),
-            Self::Activate(_) => Some(Self::CheckReceived { chunk_sequence: None }),
+            _ => self.get_handoff().map(|_| Self::CheckReceived { chunk_sequence: None }),
+        }
+    }
+
+    pub(super) fn get_handoff(&self) -> Option<&Handoff> {
+        match self {
+            Self::Activate(handoff) | Self::ActivateWithRevocableIntents(handoff, _) => Some(handoff),
             _ => None,
         }
     }

@@ -9,21 +9,29 @@ use coppicedb_model::{Direction, KeyRange, TableId};
 use coppicedb_protocol::{GroupStore, LeaderContext, Route, Timestamp, decode_stored, encode, get_encoded_bytes};
 use serde::{Deserialize, Serialize};
 
+/// The first format version whose handoffs tell which intents no probe has seen.
+const REVOCABLE_INTENTS_FORMAT_VERSION: u32 = 10;
+
 /// Stored from the seal until the activation.
 #[derive(Serialize, Deserialize)]
 pub(super) struct SealedRecord {
     pub(super) id: MigrationId,
     pub(super) route: Route,
     pub(super) handoff: Handoff,
+    /// The ascending indexes of the intents that no probe has seen. If there are any, they are stored after the record.
+    #[serde(skip)]
+    pub(super) revocable_indexes: Vec<usize>,
 }
 
 pub(super) fn load_sealed_records(store: &mut dyn GroupStore) -> Vec<SealedRecord> {
-    // Completes a record of version 3 with empty `prepare_times`, and one up to version 8 with default `feeds`.
-    const EMPTY_FIELDS: [u8; 3] = [0; 3];
+    // Completes a record of version 3 with empty `prepare_times`, one up to version 8 with default `feeds`, and any
+    // with empty `revocable_indexes`.
+    const EMPTY_FIELDS: [u8; 4] = [0; 4];
     let mut records = Vec::new();
     let range = KeyRange::from_prefix(&RecordKind::OutgoingMigration.build_key(&[]));
     store.scan(METADATA, &range, Direction::Forward, &mut |_, value| {
-        records.push(decode_stored(&[value, &EMPTY_FIELDS].concat()));
+        let (record, revocable_indexes) = decode_stored(&[value, &EMPTY_FIELDS].concat());
+        records.push(SealedRecord { revocable_indexes, ..record });
         true
     });
     records
@@ -52,9 +60,13 @@ impl MigrationSource<'_> {
             read_rate: leaf.traffic.get_read_rate(),
             record: leaf.into_migrated_record(),
         });
-        let extracted = self.intents.extract_range(context.store, &route.range).into_iter();
+        let extracted = self.intents.extract_range(context.store, &route.range);
+        let mut revocable_indexes = Vec::new();
+        if context.format_version >= REVOCABLE_INTENTS_FORMAT_VERSION {
+            revocable_indexes.extend((0..extracted.len()).filter(|&index| extracted[index].0.is_revocable()));
+        }
         let (intents, prepare_times) =
-            extracted.map(|(intent, item)| ((intent.record, item), intent.prepared_at)).unzip();
+            extracted.into_iter().map(|(intent, item)| ((intent.record, item), intent.prepared_at)).unzip();
         let handoff = Handoff {
             last_chunk,
             leaves: leaves.collect(),
@@ -67,8 +79,16 @@ impl MigrationSource<'_> {
         self.migrated_ranges.save_map_version(context.store, context.map);
         self.intents.get_clock().save(context.store, context.now);
         self.tree.add_departure(context.store, route.clone());
-        let record = SealedRecord { id, route, handoff };
-        RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
+        let record = SealedRecord { id, route, handoff, revocable_indexes };
+        if record.revocable_indexes.is_empty() {
+            RecordKind::OutgoingMigration.put_record(context.store, &encode(&id), &record);
+        } else {
+            RecordKind::OutgoingMigration.put_record(
+                context.store,
+                &encode(&id),
+                &(&record, &record.revocable_indexes),
+            );
+        }
         record
     }
 }

@@ -52,12 +52,16 @@ pub(super) struct Outgoing {
 
 impl Outgoing {
     pub(super) fn from_record(
-        SealedRecord { id, route, handoff }: SealedRecord,
+        SealedRecord { id, route, handoff, revocable_indexes }: SealedRecord,
         next_step_at: Option<MonotonicTime>,
     ) -> (MigrationId, Self) {
         let Route { range, group_id: destination, generation } = route;
         let phase = Phase::Sealed { generation };
-        let pending_step = Some(Step::Activate(handoff));
+        let pending_step = Some(if revocable_indexes.is_empty() {
+            Step::Activate(handoff)
+        } else {
+            Step::ActivateWithRevocableIntents(handoff, revocable_indexes)
+        });
         (
             id,
             Self {
@@ -81,7 +85,7 @@ impl Outgoing {
 
     /// Returns a timestamp below that of every change that the destination of a sealed migration makes to the range.
     pub(super) fn get_resolved_bound(&self) -> Option<Timestamp> {
-        let Some(Step::Activate(handoff)) = &self.pending_step else { return None };
+        let handoff = self.pending_step.as_ref()?.get_handoff()?;
         Some(
             handoff
                 .intents

@@ -2,7 +2,7 @@
 //!
 //! Invariants: the first verdict that the ledger key's owner logs is final. "No such intent" is answered only by the
 //! key's confirmed owner, after it has logged a fence or found the attempt at or below its floor. "Prepared" is
-//! answered only after logging that the intent was probed, and such an intent is never revoked.
+//! answered only after logging that the intent was probed, and such an intent is revoked only if its attempt lacks another.
 
 use super::evaluation::TurnBudget;
 use super::{BlockReason, Purpose, TryResult, get_durable_barrier, read_item};
@@ -164,17 +164,26 @@ impl<'a> Resolver<'a> {
         Ok((GroupResponse::Done, Barrier::default()))
     }
 
-    /// A verdict to commit needs a successful probe of every data key, so one revoked intent excludes it.
+    /// A verdict to commit needs a successful probe of every data key, so one revoked intent or fenced key excludes it. The
+    /// probed intents are then released too. A key also has no intent once the whole attempt has committed, and then no
+    /// other key has one either.
     pub(super) fn try_revoke(&mut self, context: &mut LeaderContext<'_>, attempt: AttemptId, keys: &Keys) -> TryResult {
         self.try_withdraw(context, attempt, keys)?;
-        self.fence_missing_prepare(context, attempt, keys);
-        for key in keys {
-            if self.group.intents.is_revocable(attempt, key) {
-                self.release_intent(context, attempt, key);
-            }
+        let mut is_commit_excluded = keys.iter().any(|key| self.group.intents.is_revocable(attempt, key));
+        // A full group refuses the prepare too, and must keep its log space for elections.
+        if !context.store.is_disk_full()
+            && let Some(key) = keys.iter().find(|key| self.group.intents.get_intent(attempt, key).is_none())
+        {
+            self.fence_attempt(context, attempt, key);
+            is_commit_excluded = true;
+        }
+        let mut response = GroupResponse::Done;
+        if is_commit_excluded {
+            keys.iter().for_each(|key| self.release_intent(context, attempt, key));
+            response = GroupResponse::Probed(None);
         }
         // Recovery cannot repeat a revocation, so its sender must.
-        Ok((GroupResponse::Done, get_durable_barrier(context)))
+        Ok((response, get_durable_barrier(context)))
     }
 
     /// The prepare can be on a slower path than its release, and its intents would then wait for recovery.

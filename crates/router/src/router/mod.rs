@@ -33,7 +33,7 @@ struct Slot {
     operation: Operation,
     /// Unique among all phases of all operations.
     phase: u64,
-    /// The client's token. It is unused once the operation is a resolution.
+    /// The client's token. It is unused once the operation is a resolution or a revocation.
     token: u64,
     redirect_count: u32,
     /// The size of the items that the operation has received so far.

@@ -120,6 +120,10 @@ impl Router {
                 let response = ClientResponse::Transaction(TransactionResult::Committed(timestamp));
                 self.respond(token, Ok(response), redirect_count);
             }
+            Transition::Revoke(revocation) => {
+                slot.operation = Operation::Revocation(revocation);
+                self.respond(token, Err(convert_error(&GroupError::Unknown, true)), redirect_count);
+            }
             Transition::ReleaseMarkers(keys) => self.finish_resolution(context, index, keys),
             Transition::Finish => self.finish_resolution(context, index, Keys::new()),
         }
@@ -233,6 +237,7 @@ impl Router {
                     Operation::Scan(scan) => scan.handle_result(step, request, result),
                     Operation::Transaction(coordinator) => coordinator.handle_result(step, request, result),
                     Operation::Resolution(resolution) => resolution.handle_result(step, request, result),
+                    Operation::Revocation(revocation) => revocation.handle_result(step, request, result),
                 });
             }
             Owner::External { token } => self.output.call_results.push((token, result)),

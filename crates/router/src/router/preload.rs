@@ -29,7 +29,7 @@ impl Router {
             match &slot.operation {
                 Operation::Transaction(coordinator) => preload_memory(coordinator.get_writes()),
                 Operation::Resolution(resolution) => preload_memory(resolution.get_keys()),
-                Operation::Read(_) | Operation::Scan(_) => {}
+                Operation::Read(_) | Operation::Scan(_) | Operation::Revocation(_) => {}
             }
         }
     }

@@ -124,6 +124,25 @@ fn test_intents_are_revoked_if_the_ledger_has_not_voted_or_gives_no_verdict() {
 }
 
 #[test]
+fn test_probed_intents_are_released_only_after_the_revocation_of_another() {
+    let (kept, revoked) = (GroupResponse::Done, GroupResponse::Probed(None));
+    for (responses, expected_keys) in [
+        ([&kept, &revoked], vec![create_key(1, 0)]),
+        ([&revoked, &kept], vec![create_key(2, 0)]),
+        ([&kept, &kept], Vec::new()),
+        ([&revoked, &revoked], Vec::new()),
+    ] {
+        let (mut fixture, _) = lose_vote();
+        fixture.advance_time(5_200);
+        assert!(matches!(fixture.take_response(), Some(Err(ClientError::Unknown(_)))));
+        for (group, response) in (1..).zip(responses) {
+            fixture.answer_request(group, Ok(response.clone()));
+        }
+        assert_eq!(fixture.take_released_keys(), expected_keys, "responses={responses:?}");
+    }
+}
+
+#[test]
 fn test_no_key_is_prepared_while_a_participant_lacks_a_quorum() {
     for (lost_group, key) in [(2, create_key(2, 0)), (LEDGER_GROUP, create_ledger_key())] {
         let mut fixture = Fixture::new();

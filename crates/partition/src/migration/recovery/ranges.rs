@@ -60,7 +60,7 @@ impl Group {
     pub(super) fn revert_seal(
         &mut self,
         context: &mut LeaderContext<'_>,
-        SealedRecord { id, route, handoff }: SealedRecord,
+        SealedRecord { id, route, handoff, .. }: SealedRecord,
     ) {
         self.migrations.outgoing.remove(&id);
         RecordKind::OutgoingMigration.delete_record(context.store, &encode(&id));
@@ -70,7 +70,8 @@ impl Group {
         }
         for (record, staged_item) in handoff.intents {
             self.intents.save_epoch_once(context);
-            self.intents.import_intent(context.store, context.now, record, staged_item, Duration::ZERO);
+            // The lost destination may have answered a probe.
+            self.intents.import_intent(context.store, context.now, record, staged_item, Duration::ZERO, false);
         }
         self.intents.locks.mark_import();
     }
