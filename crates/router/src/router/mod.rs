@@ -187,7 +187,7 @@ impl Router {
     /// Receives a message from the router of `sender`.
     pub fn handle_message(&mut self, context: &mut RouterContext<'_>, sender: NodeId, message: RouterMessage) {
         let reply = match message {
-            RouterMessage::GetRoutes(cursor) => self.gossip.get_page(&self.calls.routes, cursor, context.map),
+            RouterMessage::GetRoutes(cursor) => self.gossip.get_page(context, &self.calls.routes, cursor),
             RouterMessage::GetLeader(group_id) => {
                 context.transport.get_local_leader(group_id).map(|leader| RouterMessage::Leader(group_id, leader))
             }
@@ -197,7 +197,7 @@ impl Router {
                     return;
                 }
                 routes.into_iter().for_each(|route| self.insert_route(route, context.map));
-                return self.gossip.advance_cursor(sender, cursor, has_more, context.now);
+                return self.gossip.advance_cursor(context, self.node_id, sender, cursor, has_more);
             }
             RouterMessage::Waited(try_id, wait) => return self.calls.discount_wait(try_id, wait),
             RouterMessage::Leader(group_id, leader) => {

@@ -196,9 +196,58 @@ fn test_silent_gossip_sources_are_replaced_until_one_answers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 305")]
 fn test_gossip_sources_that_stop_answering_are_replaced() {
-    assert_route_of_only_live_peer(10, "known issue 305");
+    assert_route_of_only_live_peer(10, "the other sources had answered");
+}
+
+/// Runs the gossip of node 1 for `duration_ms`, and returns the nodes that it pulls from in the second half. Each of
+/// `peers` answers its own pulls.
+fn list_gossip_sources(fixture: &mut Fixture, peers: &mut [(NodeId, Fixture)], duration_ms: u64) -> Vec<NodeId> {
+    let mut source_ids = std::collections::BTreeSet::new();
+    for elapsed_ms in (0..duration_ms).step_by(100) {
+        fixture.advance_time(100);
+        for (id, message) in std::mem::take(&mut fixture.transport.messages) {
+            source_ids.extend((elapsed_ms >= duration_ms / 2).then_some(id));
+            let Some((_, peer)) = peers.iter_mut().find(|(peer_id, _)| *peer_id == id) else { continue };
+            peer.run_router(|router, context| router.handle_message(context, NodeId(1), message));
+            for (_, reply) in peer.transport.messages.drain(..) {
+                fixture.run_router(|router, context| router.handle_message(context, id, reply));
+            }
+        }
+    }
+    source_ids.into_iter().collect()
+}
+
+/// Returns node 1 and its 39 peers, which have no routes.
+fn create_gossiping_nodes(format_version: u32) -> (Fixture, Vec<(NodeId, Fixture)>) {
+    let create_node = |id| {
+        let mut node = Fixture::without_routes(&RouterConfig::default(), id, create_map(40));
+        node.format_version = format_version;
+        node
+    };
+    let mut fixture = create_node(NodeId(1));
+    fixture.router.apply_map(&fixture.map, fixture.now);
+    (fixture, (2..=40).map(NodeId).map(|id| (id, create_node(id))).collect())
+}
+
+/// The other sources keep answering, but can lack the same routes, like the shards of one restarted process.
+#[test]
+fn test_next_live_node_is_a_gossip_source_only_while_the_successors_are_silent() {
+    let (mut fixture, mut peers) = create_gossiping_nodes(10);
+    let usual_ids = list_gossip_sources(&mut fixture, &mut peers, 20_000);
+    assert_eq!((usual_ids.len(), usual_ids[0]), (3, NodeId(2)));
+    let first_live_index = (12..).find(|&index| !usual_ids.contains(&peers[index].0)).unwrap();
+    let source_ids = list_gossip_sources(&mut fixture, &mut peers[first_live_index..], 120_000);
+    assert!(source_ids.contains(&peers[first_live_index].0) && source_ids.len() <= 11, "source_ids={source_ids:?}");
+    let source_ids = list_gossip_sources(&mut fixture, &mut peers, 20_000);
+    assert_eq!((source_ids.len(), source_ids[0]), (3, NodeId(2)));
+}
+
+#[test]
+fn test_gossip_sources_without_changes_stay_in_format_version_9() {
+    let (mut fixture, mut peers) = create_gossiping_nodes(9);
+    let usual_ids = list_gossip_sources(&mut fixture, &mut peers, 4_000);
+    assert_eq!((usual_ids.len(), list_gossip_sources(&mut fixture, &mut peers, 60_000)), (3, usual_ids));
 }
 
 #[test]
