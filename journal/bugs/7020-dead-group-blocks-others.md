@@ -15,7 +15,7 @@ locked the transaction's items until the quorum returned, and gateways kept send
 **Why a revocation is safe.** An attempt commits in two ways: its coordinator has every yes vote, or a recoverer has probed every data key. A coordinator revokes only
 after it has stopped collecting votes, and then commits only on a verdict. The probe and the revocation of one key are ordered by that group's log:
 
-- If the probe is first, its `Probed` event is committed before its answer leaves, so every later leader refuses the revocation. The event is repeated when the intent is saved again, and a migrated intent counts as probed.
+- If the probe is first, its `Probed` event is committed before its answer leaves, so every later leader refuses the revocation. The event is repeated when the intent is saved again, and by the destination of a migration.
 - If the revocation is first, every probe finds no intent and proposes an abort. A prepare that it has overtaken is fenced.
 - If a deposed leader revokes, the entry never commits, and no read passes it, because a read's barrier includes the entry that unlocked its item.
 
@@ -27,15 +27,26 @@ An intent of an earlier release has no `Probed` event, but its coordinator ended
 | --- | --- |
 | A transaction fails while its token's group has no quorum. The SDKs send a token by default, and an invocation id serves as one. | The token is new. Or it committed a minute ago, with these actions or with others on other keys, and only its group knows. A token stored beside its items could not detect the other actions. |
 | An item stays locked if its coordinator failed together with a participant. | The lost group voted yes, and the client has its acknowledgment. Or the prepare never arrived there. |
-| An item stays locked if its intent was probed before the ledger's group failed. | That group logged the commit, and other keys have applied it. Or it logged an abort. |
+| An item stays locked if every reachable intent of its attempt was probed before the ledger's group failed. | That group logged the commit, and other keys have applied it. Or it logged an abort. |
 
-An intent that migrates between its prepare and its revocation also stays locked, needlessly. A request with neither a token nor an invocation id could choose another group; that is not built.
+A request with neither a token nor an invocation id could choose another group; that is not built.
 A write to a recreated table and the reuse of a deleted name still need every group, since any can hold the old table's retry records or leaves.
 
 **Cost.** The first probe of an intent logs a few bytes, as a new kind of event in the intent log. After an outage, a gateway's first transactions take one more round trip.
 
 **Tests.** `node/tests/cluster/lost_ledger.rs`, `partition/tests/partition/revocations.rs`, `test_no_key_is_prepared_while_a_participant_lacks_a_quorum` and
 `test_intents_are_revoked_if_the_ledger_has_not_voted_or_gives_no_verdict`. `test_transaction_does_not_need_a_group_that_has_none_of_its_items` is expected to fail, for the first row above.
+
+**Migrated and partly probed intents.** The first fix left two locks that nothing needed.
+
+- A handoff did not tell which intents were probed, so all counted as probed. From format version 10 on, the seal stores the indexes of the others after its record, and a new step carries them to the destination.
+  No group answers a probe between the seal and the activation, so that list stays true. A seal that the recovery of a lost group reverts still counts every intent as probed, because the lost destination may have answered one.
+- An intent stayed locked if a probe had seen it, although the revocation of another one had already excluded the commit. A group now answers a revocation with `Probed(None)` if it has dropped an unprobed intent or fenced a missing key.
+  It then drops all the attempt's intents, and the coordinator releases those that other groups have kept. A key also lacks an intent after the whole attempt has committed, but then only markers are left to release.
+  A full disk logs no fence, so a missing key proves nothing there. A coordinator of 0.2.0 ignores the answer, and a leader of 0.2.0 never gives it.
+
+The cost is one more fence for a repeated revocation, and a few bytes for each migrated intent. `test_migrated_intent_is_revoked_unless_it_was_probed`, `test_probed_intent_is_released_with_a_missing_key_of_its_attempt` and
+`test_probed_intents_are_released_only_after_the_revocation_of_another` failed without these fixes. The planted bugs are `migration-forgets-a-probe` and `probed-intents-are-released-without-a-revoked-one`.
 
 **Delegated commits.** A transaction that has [delegated its commit](../decisions/1131-delegated-commits.md) to the group of a hot item cannot be revoked, so its other items stay locked while that group has no quorum.
 `test_delegated_transactions_unlock_their_other_items_after_a_quorum_loss` is expected to fail: 4 of its 40 crash times leave 28 of 40 items locked. Without delegation, none does.
