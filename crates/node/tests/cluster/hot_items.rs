@@ -14,6 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Debug, Default)]
 struct Outcome {
     commit_count: usize,
+    gateway_commit_counts: [usize; NODE_COUNT],
     failure_count: usize,
     /// The attempts after the first of each transaction.
     retry_count: u64,
@@ -50,7 +51,10 @@ fn run_clients(client_count: u32) -> Outcome {
             for (client_index, token) in tokens.iter_mut().enumerate() {
                 match cluster.take_response(*token) {
                     None => continue,
-                    Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))) => outcome.commit_count += 1,
+                    Some(Ok(ClientResponse::Transaction(TransactionResult::Committed(_)))) => {
+                        outcome.commit_count += 1;
+                        outcome.gateway_commit_counts[client_index % NODE_COUNT] += 1;
+                    }
                     Some(Ok(response)) => panic!("response={response:?}"),
                     Some(Err(_)) => outcome.failure_count += 1,
                 }
@@ -86,8 +90,16 @@ fn test_transactions_that_their_item_can_serve_in_time_are_not_refused() {
     assert_eq!(outcome.failure_count, 0, "outcome={outcome:?}");
 }
 
+#[test]
+fn test_gateways_with_equally_many_clients_get_similar_shares_of_a_hot_item() {
+    let mut commit_counts = run_clients(2_060).gateway_commit_counts;
+    commit_counts.sort();
+    assert!(3 * commit_counts[0] >= 2 * commit_counts[NODE_COUNT - 1], "commit_counts={commit_counts:?}");
+}
+
 /// Crashes a majority of the group of an indexed hot item while transactions are queued for it. Each of them also writes an
-/// item of a group that keeps its quorum. Returns how many of those items cannot be read 10 s later.
+/// item of a group that keeps its quorum. Returns how many of those items cannot be read 10 s later, and asserts that
+/// the transactions are atomic once the quorum is back.
 fn count_locked_items_after_quorum_loss(is_delegation_enabled: bool, crash_delay: Duration) -> usize {
     let mut cluster = Cluster::bootstrap_cluster(7, 1, |_, config| {
         if !is_delegation_enabled {
@@ -125,7 +137,21 @@ fn count_locked_items_after_quorum_loss(is_delegation_enabled: bool, crash_delay
     cluster.advance_time(Duration::from_secs(10));
     let submit_read = |id| cluster.submit_request(gateway, ClientRequest::Read([other_table.build_key(id)].into(), 1));
     let tokens: Vec<u64> = (0..ITEM_COUNT).map(submit_read).collect();
-    tokens.into_iter().filter(|&token| cluster.wait_for_response(token).is_err()).count()
+    let locked_count = tokens.into_iter().filter(|&token| cluster.wait_for_response(token).is_err()).count();
+
+    lost_indexes.iter().for_each(|&index| cluster.start_node(index));
+    cluster.advance_time(Duration::from_secs(10));
+    let other_items = other_table.read_items(&mut cluster, gateway, 0..ITEM_COUNT);
+    let commit_count = (0..).zip(other_items).filter(|(id, item)| *item == Some(create_item(*id, 1))).count();
+    let initial_item = create_item(HOT_ID, 0);
+    let apply_update = |item: Item, _| match hot_write.action.kind.apply(Some(&item)) {
+        Ok(coppicedb_model::Change::Put(item)) => item,
+        result => panic!("result={result:?}"),
+    };
+    let expected_item = (0..commit_count).fold(initial_item, apply_update);
+    let hot_items = hot_table.read_items(&mut cluster, gateway, HOT_ID..HOT_ID + 1);
+    assert_eq!(hot_items, [Some(expected_item)], "commit_count={commit_count}, crash_delay={crash_delay:?}");
+    locked_count
 }
 
 /// Returns the locked items of 40 runs, whose crashes are 50 µs apart.

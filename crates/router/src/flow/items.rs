@@ -13,7 +13,7 @@ use coppicedb_protocol::{ClientRequest, GroupId, GroupRequest, ItemWrite, Limit,
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-/// A window shrinks while prepares wait longer than this at the leader.
+/// A window shrinks while prepares wait longer than this at the leader, or half as long if none waits at the gateway.
 const TARGET_WAIT: Duration = Duration::from_millis(500);
 /// A transaction is refused after this wait for its item. The rest of its time is for the wait at the leader.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -61,7 +61,10 @@ impl ItemFlow {
             credit_count: self.call_count,
             has_waiting_requests: !self.queue.is_empty(),
         };
-        self.window.apply_sample(SETTINGS, sample, now);
+        // Equal targets would keep the ratio of the gateways' windows, and the one with the least would refuse alone.
+        let used_wait_fraction = self.queue.measure_longest_wait(now).div_duration_f64(MAX_WAIT).min(1.0);
+        let target_delay = TARGET_WAIT.mul_f64((1.0 + used_wait_fraction) / 2.0);
+        self.window.apply_sample(WindowSettings { target_delay, ..SETTINGS }, sample, now);
         if wait.is_refused {
             self.paused_until = now + pause;
         }

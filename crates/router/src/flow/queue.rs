@@ -74,6 +74,11 @@ impl RequestQueue {
         self.size_bytes
     }
 
+    /// Returns for how long the oldest request of the lowest rank has waited, which is served last.
+    pub fn measure_longest_wait(&self, now: MonotonicTime) -> Duration {
+        self.requests.first_key_value().map_or(Duration::ZERO, |(&(_, arrived_at, _), _)| now - arrived_at)
+    }
+
     pub fn push_request(&mut self, pending: PendingRequest) {
         self.insertion_count += 1;
         self.size_bytes += pending.size_bytes;
