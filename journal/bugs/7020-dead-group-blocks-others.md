@@ -50,3 +50,16 @@ The cost is one more fence for a repeated revocation, and a few bytes for each m
 
 **Delegated commits.** A transaction that has [delegated its commit](../decisions/1131-delegated-commits.md) to the group of a hot item cannot be revoked, so its other items stay locked while that group has no quorum.
 `test_delegated_transactions_unlock_their_other_items_after_a_quorum_loss` is expected to fail: 4 of its 40 crash times leave 28 of 40 items locked. Without delegation, none does.
+
+No fix was found that keeps the hot item's rate. These were tried or judged:
+
+| Attempt | Result |
+| --- | --- |
+| Revoke after a delegation, as without one | Built, and it tears transactions. When the hot item's leader and one follower were cut off and then crashed, no item stayed locked. After their restart the hot item had 40 increments, and only 4 of the other items were written. |
+| Ask the reachable groups what the lost one did | With the present code, 36 items stayed locked after such a crash at 3.95 ms and at 4.0 ms. The first run ended with 4 commits and the second with 40. The surviving follower cannot rule out either, since the other two commit without it. |
+| Delegate only a few attempts at once | Not built. The item serves one attempt for each delegation in a round, so its rate falls with the number of locks. |
+| Let the leader apply a queue tentatively, and undo it after a revocation | Not built. A vote must not leave before the outcome of the transaction that it builds on, so the item would serve one transaction for each round trip. |
+| Let a gateway prepare its queue as one chain, which it can revoke as a whole | Not built. It could keep the rate, but the recovery of an attempt would depend on all earlier ones in its chain, which is a new commit protocol. |
+
+A leader that survives the loss of its followers refuses the prepares that it has not executed, so those lock nothing. The test now also checks that every transaction is atomic once the quorum is back.
+`test_name_of_a_deleted_table_is_reused_while_another_group_has_no_quorum` is the expected failure for the names of tables.

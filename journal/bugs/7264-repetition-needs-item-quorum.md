@@ -9,6 +9,10 @@ A ledger intent with a verdict answers a prepare as a committed token does. The 
 
 **Open.** If the coordinator fails first, or cannot reach the token's group for 15 s, only the lost group knows whether it voted yes. The repetition then gets a retryable error until that group returns.
 
+**A fix that was built and not kept.** The coordinator logged its verdict before it acknowledged. The expected failure then passed, but every transaction took a second replicated round:
+in the node tests' cluster, the mean latency of 200 sequential ones rose from 1.07 to 2.26 ms. That is too much for a retryable error after two failures within milliseconds of each other.
+No cheaper fix is complete. Unless a group other than the item's has logged the outcome before the acknowledgment, the reachable groups cannot tell this case from a prepare that never arrived.
+
 **Cost.** One map entry for each commit in progress, and one request for each overdue commit.
 
 **Tests.** `test_repetition_of_an_acknowledged_transaction_needs_no_quorum_of_its_item`, `test_verdict_is_sent_once_if_the_commit_of_a_data_key_is_overdue_or_fails`,

@@ -21,6 +21,31 @@ fn test_transaction_does_not_need_a_group_that_has_none_of_its_items() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue 20")]
+fn test_name_of_a_deleted_table_is_reused_while_another_group_has_no_quorum() {
+    let (mut cluster, table, gateway, _) = lost_ledger::create_separate_groups();
+    let controller_indexes = list_member_indexes(&mut cluster, GroupId::CONTROLLER);
+    let table_indexes = list_member_indexes(&mut cluster, table.0.root_group_id);
+    let map = cluster.get_node(gateway).get_map().clone();
+    let find_lost_indexes = |group: &GroupRecord| {
+        let mut indexes = list_member_indexes(&mut cluster, group.id);
+        indexes.retain(|&index| index != gateway);
+        indexes.truncate(2);
+        let keeps_quorum = |members: &Vec<usize>| indexes.iter().any(|index| !members.contains(index));
+        (keeps_quorum(&controller_indexes) && keeps_quorum(&table_indexes)).then_some(indexes)
+    };
+    let lost_indexes = map.iterate_active_data_groups().find_map(find_lost_indexes).unwrap();
+    lost_indexes.iter().for_each(|&index| cluster.crash_node(index));
+    cluster.advance_time(5 * SECOND);
+    let name = table.0.name.clone();
+    let call = CallIdentity::new(cluster.allocate_id().into(), 1);
+    cluster.execute_request(gateway, ClientRequest::Catalog(CatalogRequest::Delete { name, call })).unwrap();
+    cluster.advance_time(30 * SECOND);
+    let is_name_reserved = cluster.get_node(gateway).get_map().tables.contains_key(&table.0.id);
+    assert!(!is_name_reserved, "known issue 20: the deleted table still has its name");
+}
+
 /// The gateway cannot know that these writes were lost, and reports an unknown outcome only once none can apply.
 #[test]
 #[should_panic(expected = "known issue 130")]
