@@ -44,6 +44,8 @@ struct Call {
     request_id: u64,
     target: Target,
     expires_at: MonotonicTime,
+    /// Whether the call only reads, and has not yet been sent again after a lost connection.
+    can_resend: bool,
 }
 
 #[derive(Default)]
@@ -74,15 +76,33 @@ impl Agent {
         self.apply_step(now, request_id, step);
     }
 
-    /// Notes that no connection to `address` can be made, so that admin requests need not wait for a timeout.
+    /// Notes that the connection to `address` has failed, so that admin requests need not wait for a timeout.
+    ///
+    /// The peer can have closed an idle connection during a partition, so a query that only reads is sent once more.
     pub fn handle_peer_unreachable(&mut self, now: MonotonicTime, address: &str) {
         self.replacement_check.stop_awaiting_address(address);
-        self.fail_calls(now, |call| matches!(&call.target, Target::Node(target, _) if **target == *address));
+        let mut resent_calls = Vec::new();
+        let mut failed_call_ids = Vec::new();
+        for (&call_id, call) in &mut self.tasks.calls {
+            match &call.target {
+                Target::Node(target, query) if **target == *address => match std::mem::take(&mut call.can_resend) {
+                    true => resent_calls.push((call_id, target.clone(), query.clone())),
+                    false => failed_call_ids.push(call_id),
+                },
+                _ => {}
+            }
+        }
+        for (call_id, target, query) in resent_calls {
+            self.send_message(target, PeerMessage::Query { call_id, query });
+        }
+        for call_id in failed_call_ids {
+            self.finish_call(now, call_id, None);
+        }
     }
 
-    fn fail_calls(&mut self, now: MonotonicTime, has_failed: impl Fn(&Call) -> bool) {
-        let failed_calls = self.tasks.calls.iter().filter(|(_, call)| has_failed(call));
-        for call_id in failed_calls.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
+    fn fail_expired_calls(&mut self, now: MonotonicTime) {
+        let expired_calls = self.tasks.calls.iter().filter(|(_, call)| now >= call.expires_at);
+        for call_id in expired_calls.map(|(&call_id, _)| call_id).collect::<Vec<_>>() {
             self.finish_call(now, call_id, None);
         }
     }
@@ -93,7 +113,7 @@ impl Agent {
                 self.outputs.push(AgentOutput::SuspectPath(address.clone()));
             }
         }
-        self.fail_calls(now, |call| now >= call.expires_at);
+        self.fail_expired_calls(now);
         let tasks = self.tasks.by_request_id.iter().filter(|(_, task)| task.resumes_at.is_some_and(|time| now >= time));
         for request_id in tasks.map(|(&request_id, _)| request_id).collect::<Vec<_>>() {
             self.run_task(now, request_id);
@@ -166,6 +186,7 @@ impl Agent {
                 timeout
             }
         };
-        self.tasks.calls.insert(call_id, Call { request_id, target, expires_at: now + timeout });
+        let can_resend = matches!(target, Target::Node(_, Query::Describe | Query::DescribeSurvivors));
+        self.tasks.calls.insert(call_id, Call { request_id, target, expires_at: now + timeout, can_resend });
     }
 }

@@ -268,6 +268,14 @@ impl Cluster {
         self.start_node(index);
     }
 
+    /// Loses the messages on their way to the node at `peer_index`, and reports that to the node at `index`.
+    pub fn reset_connection(&mut self, index: usize, peer_index: usize) {
+        self.run_agent(index, Vec::new());
+        let peer_address = format_address(peer_index);
+        self.messages.retain(|(address, _)| *address != peer_address);
+        self.nodes[index].agent.as_mut().unwrap().handle_peer_unreachable(self.now, &peer_address);
+    }
+
     pub fn run_for(&mut self, duration: Duration) {
         (0..duration.as_millis() / STEP.as_millis()).for_each(|_| self.run_step());
     }
