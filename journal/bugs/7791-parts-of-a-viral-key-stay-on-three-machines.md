@@ -1,6 +1,6 @@
 # Parts of a viral key stayed on three machines
 
-**Found by** the run on 500 machines with 3 TB, on commit 2c6fa5a9. Two causes that fit its records are fixed, but no cluster of that size was run again.
+**Found by** the run on 500 machines with 3 TB, on commit 2c6fa5a9. Two causes that fit its records are fixed. A [later run](../decisions/1350-three-terabytes-after-the-fixes.md) still failed 2.2% of the requests.
 
 **Symptom.** 3.9% of the requests of the `viral` phase failed or were dropped, against 0.10% in [entry 1002](../decisions/1002-terabytes-on-a-thousand-machines.md). Each commit ran once.
 Up to 104,000 calls failed in a second during the rise, and 11,000-23,000 from second 22 to 36. The hottest machine had 15,900, 9,800 and 11,100 writes/s in seconds 16, 23 and 32, where the mean was 700-900.

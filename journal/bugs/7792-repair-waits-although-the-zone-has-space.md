@@ -33,4 +33,4 @@ A destination's volumes must pass the admission rule of a copy, so a zone that r
 
 Moving a small replica off a volume was not tried. It would copy bytes that already have three replicas, and needs a volume that admits that replica.
 
-**Cost.** A blocked repair now causes migrations, which are not undone if the node returns. The fix was tested in the planner's model only, and not again on 500 machines.
+**Cost.** A blocked repair now causes migrations, which are not undone if the node returns. On 500 machines, it made five such groups fit within nine minutes ([entry 1350](../decisions/1350-three-terabytes-after-the-fixes.md)).
