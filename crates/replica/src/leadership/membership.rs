@@ -96,12 +96,16 @@ impl Leadership {
         let surplus_voters = [false, true].into_iter().flat_map(|is_live| {
             self.members.iter().filter(move |member| member.is_live == is_live && is_replaced(member.id))
         });
+        // If the placement has got both ends of an exchange, no other change would end it.
+        let has_only_placed_voters = current.voters.iter().all(|id| placement.contains(&id.get_node_id()));
+        let ended_exchange = (current.exchange.is_some() && has_only_placed_voters).then(|| current.clone());
 
         let changes = (useless_members.map(|member| current.clone().remove_member(member.id)))
             .chain(outgoing_voter.filter(|&id| id != core.id).map(|id| current.clone().remove_member(id)))
             .chain(self.iterate_installed_replicas().map(|id| current.clone().add_learner(id)))
             .chain(ready_learners.filter_map(promote_learner))
-            .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)));
+            .chain(surplus_voters.map(|member| current.clone().remove_member(member.id)))
+            .chain(ended_exchange);
         self.choose_step(core, context, changes, is_lost)
     }
 

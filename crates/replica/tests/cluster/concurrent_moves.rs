@@ -247,3 +247,19 @@ fn test_only_a_placement_makes_a_machine_a_quorum_while_placements_of_any_size_c
         assert!(elapsed.is_some() || !must_converge, "placements={:?}, status={status:?}", cluster.placements);
     }
 }
+
+/// While two voters exchange one, every quorum needs all three replicas.
+#[test]
+fn test_exchange_ends_if_the_placement_gets_both_of_its_ends() {
+    let mut cluster = create_cluster();
+    cluster.set_placement(GROUP, vec![0, 1]);
+    cluster.wait_for_convergence();
+    // As ordinary voters, nodes 1 and 4 would make their machine a quorum.
+    cluster.set_placement(GROUP, vec![0, 4]);
+    let is_exchanging = |cluster: &Cluster| cluster.get_status(0, GROUP).unwrap().exchanged_voters.is_some();
+    cluster.wait_until(|cluster| is_exchanging(cluster));
+    cluster.set_placement(GROUP, vec![0, 4, 1]);
+    cluster.wait_until(|cluster| !is_exchanging(cluster));
+    assert!(has_voters(&cluster, &[0, 4, 1]));
+    cluster.verify_groups();
+}

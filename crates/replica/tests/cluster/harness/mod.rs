@@ -268,7 +268,9 @@ impl Cluster {
 
     /// Returns whether the groups are replicated and led by their preferred leaders.
     pub fn is_converged(&self) -> bool {
-        self.placements.iter().all(|(&id, placement)| self.find_leader(id) == Some(placement[0]))
+        let has_no_exchange = |index, id| self.get_status(index, id).unwrap().exchanged_voters.is_none();
+        let mut leaders = self.placements.iter().map(|(&id, placement)| (placement[0], id));
+        leaders.all(|(index, id)| self.find_leader(id) == Some(index) && has_no_exchange(index, id))
             && self.is_replicated()
     }
 
