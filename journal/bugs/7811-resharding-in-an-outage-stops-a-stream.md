@@ -1,6 +1,6 @@
 # A resharding during an outage stops a stream of healthy groups
 
-**Found by** the independent test of the fixes for indexes and streams. A part of this bug is open.
+**Found by** the independent test of the fixes for indexes and streams.
 
 **Symptom.** While an unrelated group had no quorum, `set-stream --shards 8` succeeded, and the stream showed no new record until the outage ended. No record was lost.
 
@@ -10,7 +10,12 @@
 
 **Cost.** A stream that needs more shards keeps its present ones during an outage.
 
-**Open part.** A resharding that begins before the controller has detected the failure, or whose barrier is running when the group fails, still stops its stream until the quorum returns.
-That needs a barrier of only the table's groups, which was not tried.
+**Second fix.** A resharding that began before the controller had detected the failure still stopped its stream, and so did disabling one. The rounds of a single table now complete the barriers of that table's streams, with the request `CompleteStreamBarriers`.
+Such a round has exactly one owner for each key, and a later owner inherits that owner's feed version and clock, so the other groups add nothing to a barrier. The controller completes no barrier of another table, and none of an index.
+The first fix stays, because a new shard can be placed in the failed group.
 
-**Tests.** `test_resharding_is_deferred_while_an_unrelated_group_has_no_quorum` failed without the fix. `test_stream_goes_on_if_its_resharding_begins_before_a_failure_is_detected` is expected to fail.
+**What remains.** If the new shards start in the group that is failing, the stream needs that group, as in [bug 810](7810-unavailable-shard-stops-its-stream.md). Before format version 10 is active, there are no rounds of single tables.
+
+**Tests.** `test_resharding_is_deferred_while_an_unrelated_group_has_no_quorum` failed without the first fix. `test_stream_goes_on_if_its_resharding_begins_before_a_failure_is_detected` was expected to fail, and now also reads every record across the resharding.
+`test_pending_intent_stops_only_the_watermarks_and_the_barriers_of_its_table` covers the coordinator, and `test_barrier_of_one_table_completes_only_its_streams` the controller.
+In one run of 200 seeds, a changed coordinator always used the rounds of single tables. It requested 561 of their barriers, and no seed failed.

@@ -14,8 +14,8 @@ use crate::host::{FeedConfig, FeedHost, IDLE_INTERVAL, OWNERSHIP_FORMAT_VERSION}
 use crate::watermarks::{Barrier, BarrierTracker, Marks, Round, WatermarkTracker};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    CatalogRequest, ClientRequest, ClusterMap, FeedMark, FeedRequest, FeedResponse, GroupId, GroupOwnership,
-    MarkDetails, Timestamp, Watermarks,
+    CatalogRequest, ClientRequest, ClusterMap, FeedMark, FeedRecord, FeedRequest, FeedResponse, GroupId,
+    GroupOwnership, MarkDetails, TableBounds, Timestamp, Watermarks,
 };
 use futures_util::future::{Either, FutureExt, LocalBoxFuture, pending, select};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -49,6 +49,7 @@ struct PendingRound {
     /// The groups have issued these sequences before the round began.
     earlier_sequences: BTreeMap<GroupId, Timestamp>,
     marks: Marks,
+    table_bounds: TableBounds,
     ownership: BTreeMap<GroupId, GroupOwnership>,
     /// It has asked every group.
     is_full: bool,
@@ -82,9 +83,9 @@ struct Coordinator<'a, H> {
     /// The root groups of streams have had no publication since the latest round began.
     is_stream_publication_due: bool,
     tracker: WatermarkTracker,
-    barriers: BarrierTracker,
-    /// `barriers` gets no round up to this one.
-    barrier_round_number: u64,
+    /// The barrier of all feeds under the key `None`, and those of single tables' streams. Each tracker gets no round up to
+    /// its number.
+    barriers: BTreeMap<Option<TableId>, (BarrierTracker, u64)>,
     is_requesting_barriers: bool,
 }
 
@@ -129,6 +130,19 @@ async fn find_leading_rank(host: &impl FeedHost, asked_group_id: &mut GroupId) -
     }
 }
 
+/// Returns whether `feed_version` completes a barrier of a stream of `table_id`, or of any feed if that is `None`.
+fn has_due_barrier(map: &ClusterMap, table_id: Option<TableId>, feed_version: u64) -> bool {
+    let is_due = |feed: &FeedRecord| {
+        feed.end.into_iter().chain([feed.start]).any(|barrier| barrier.is_completed_by(feed_version))
+    };
+    match table_id {
+        None => map.feeds.iterate_feeds().any(|feed| is_due(feed)),
+        Some(table_id) => {
+            map.feeds.iterate_table_feeds(table_id).any(|feed| feed.get_stream().is_some() && is_due(feed))
+        }
+    }
+}
+
 impl<'a, H: FeedHost> Coordinator<'a, H> {
     fn new(host: &'a H) -> Self {
         Self {
@@ -143,8 +157,7 @@ impl<'a, H: FeedHost> Coordinator<'a, H> {
             has_stalled_group: false,
             is_stream_publication_due: false,
             tracker: WatermarkTracker::default(),
-            barriers: BarrierTracker::default(),
-            barrier_round_number: 0,
+            barriers: BTreeMap::new(),
             is_requesting_barriers: false,
         }
     }
@@ -270,12 +283,13 @@ impl<'a, H: FeedHost> Coordinator<'a, H> {
         group.pending_mark_count -= 1;
         let mut round = round_number.and_then(|number| self.rounds.get_mut(&number));
         self.awaited_group_ids.remove(&group_id);
-        if let Some((mark, MarkDetails { awaited_feed_ids, ownership })) = reply {
+        if let Some((mark, MarkDetails { awaited_feed_ids, ownership, table_bounds })) = reply {
             group.awaited_feed_ids = awaited_feed_ids;
             self.awaited_group_ids.extend(mark.has_readers.then_some(group_id));
             self.previous_sequences.insert(group_id, mark.sequence);
             if let Some(round) = &mut round {
                 round.marks.insert(group_id, mark);
+                round.table_bounds.add_bounds(table_bounds.iterate_bounds());
                 round.has_new_ownership |= ownership.is_some();
                 round.ownership.extend(ownership.map(|ownership| (group_id, ownership)));
             }
@@ -306,26 +320,30 @@ impl<'a, H: FeedHost> Coordinator<'a, H> {
     /// Records what a round shows so far, removes it if it has ended, and returns whether it has counted for any feed.
     fn evaluate_round(&mut self, map: &ClusterMap, number: u64) -> bool {
         let Some(mut pending) = self.rounds.remove(&number) else { return false };
-        let PendingRound { earlier_sequences, marks, ownership, .. } = &pending;
+        let PendingRound { earlier_sequences, marks, table_bounds, ownership, .. } = &pending;
         let is_map_current = marks.values().all(|mark| mark.map_version <= map.version);
         let has_ended =
             pending.pending_count == 0 && (is_map_current || number + MAX_MAP_WAIT_COUNT < self.latest_round_number);
-        let round = has_ended.then(|| Round::from_marks(map, marks)).flatten();
+        let round = has_ended.then(|| Round::from_marks(map, marks, table_bounds)).flatten();
         let is_stalled = round.is_none()
             || marks.iter().any(|(group_id, mark)| Some(&mark.sequence) <= earlier_sequences.get(group_id));
         let needs_table_rounds = is_stalled && pending.has_new_ownership;
         let table_rounds =
-            if needs_table_rounds { Round::list_table_rounds(map, marks, ownership) } else { Vec::new() };
+            if needs_table_rounds { Round::list_table_rounds(map, marks, table_bounds, ownership) } else { Vec::new() };
         tracing::trace!(number, ?round, ?table_rounds);
         if let Some(round) = &round {
             self.tracker.record_round(map, round, earlier_sequences);
-            self.complete_barriers(map, round, number);
+            self.complete_barriers(map, None, round, number);
         }
         for (table_id, round) in &table_rounds {
             for feed in map.feeds.iterate_table_feeds(*table_id) {
                 self.tracker.record_feed_round(feed, round, earlier_sequences);
             }
+            if has_due_barrier(map, Some(*table_id), u64::MAX) {
+                self.complete_barriers(map, Some(*table_id), round, number);
+            }
         }
+        self.barriers.retain(|&table_id, _| table_id.is_none() || has_due_barrier(map, table_id, u64::MAX));
         if has_ended {
             self.has_stalled_group = is_stalled;
         } else {
@@ -335,18 +353,23 @@ impl<'a, H: FeedHost> Coordinator<'a, H> {
         round.is_some() || !table_rounds.is_empty()
     }
 
-    /// The second round of a barrier must have begun after the first one had ended.
-    fn complete_barriers(&mut self, map: &ClusterMap, round: &Round, number: u64) {
-        if number <= self.barrier_round_number {
+    /// `round` holds for `table_id`, or for all tables if that is `None`. The second round of a barrier must have begun
+    /// after the first one had ended.
+    fn complete_barriers(&mut self, map: &ClusterMap, table_id: Option<TableId>, round: &Round, number: u64) {
+        let (tracker, skipped_number) = self.barriers.entry(table_id).or_insert((BarrierTracker::new(table_id), 0));
+        if number <= *skipped_number {
             return;
         }
-        self.barrier_round_number = self.latest_round_number;
-        let Some(Barrier { feed_version, start, end }) = self.barriers.record_round(round) else { return };
-        let mut barriers = map.feeds.iterate_feeds().flat_map(|feed| feed.end.into_iter().chain([feed.start]));
+        *skipped_number = self.latest_round_number;
+        let Some(Barrier { feed_version, start, end }) = tracker.record_round(round) else { return };
         // Later rounds repeat the request until the map shows its result.
-        if !self.is_requesting_barriers && barriers.any(|barrier| barrier.is_completed_by(feed_version)) {
+        if !self.is_requesting_barriers && has_due_barrier(map, table_id, feed_version) {
             self.is_requesting_barriers = true;
-            let request = ClientRequest::Catalog(CatalogRequest::CompleteFeedBarriers { feed_version, start, end });
+            let request = ClientRequest::Catalog(match table_id {
+                None => CatalogRequest::CompleteFeedBarriers { feed_version, start, end },
+                // Only the marks of format version 10 give a round for one table.
+                Some(table_id) => CatalogRequest::CompleteStreamBarriers { table_id, feed_version, start, end },
+            });
             self.calls.push(self.host.execute_request(request).map(|_| Event::BarriersRequested).boxed_local());
         }
     }

@@ -7,7 +7,8 @@ use crate::{FeedClient, FeedConfig, FeedHost};
 use coppicedb_model::TableId;
 use coppicedb_protocol::*;
 use std::cell::{Cell, RefCell};
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Group N has all keys of table N, whose stream is this number plus N.
@@ -20,11 +21,13 @@ struct TestGroup {
     /// The sequence at which its marks stand still, as on a full disk.
     max_sequence: Option<u64>,
     has_readers: bool,
+    /// The table of an intent in the group, and its bound.
+    table_bound: Option<(TableId, Timestamp)>,
     pending_count: usize,
     watermarks: Watermarks,
 }
 
-/// The groups share one clock, and have no intent and no queue.
+/// The groups share one clock, and have no queue.
 #[derive(Default)]
 struct TestCluster {
     map: Arc<ClusterMap>,
@@ -32,6 +35,7 @@ struct TestCluster {
     groups: RefCell<BTreeMap<GroupId, TestGroup>>,
     mark_count: Cell<usize>,
     watermark_count: Cell<usize>,
+    catalog_requests: RefCell<Vec<CatalogRequest>>,
 }
 
 impl TestCluster {
@@ -57,6 +61,24 @@ impl TestCluster {
         let group = groups.get_mut(&GroupId(id)).unwrap();
         update(group);
         *group
+    }
+
+    /// Makes the stream of table `index` wait for the barrier of its start. No request completes it.
+    fn reset_start(&mut self, index: u32) {
+        let feeds = &mut Arc::make_mut(&mut self.map).feeds;
+        let mut feed = FeedRecord::clone(feeds.get_feed(TableId(FEED_ID_BASE + index)).unwrap());
+        feed.start.sequence = None;
+        feeds.set_feed(feed.id, Some(feed.into()));
+    }
+
+    /// Returns the table of each requested barrier, or `None` for a barrier of all feeds.
+    fn list_barrier_tables(&self) -> BTreeSet<Option<TableId>> {
+        let get_table_id = |request: &CatalogRequest| match request {
+            CatalogRequest::CompleteFeedBarriers { .. } => None,
+            CatalogRequest::CompleteStreamBarriers { table_id, .. } => Some(*table_id),
+            request => panic!("request={request:?}"),
+        };
+        self.catalog_requests.borrow().iter().map(get_table_id).collect()
     }
 
     fn read_sequence(&self) -> u64 {
@@ -91,12 +113,18 @@ impl TestCluster {
         };
         let table = TableOwnership { digest: RangeDigest::from_range(&TableId(id).get_range()), ..Default::default() };
         let ownership = needs_ownership.then(|| [(TableId(id), table)].into());
-        Ok(FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids: Vec::new(), ownership }))
+        let mut table_bounds = TableBounds::default();
+        table_bounds.add_bounds(group.table_bound.into_iter());
+        Ok(FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids: Vec::new(), ownership, table_bounds }))
     }
 }
 
 impl FeedClient for TestCluster {
     async fn execute_request(&self, request: ClientRequest) -> ClientResult {
+        if let ClientRequest::Catalog(request) = request {
+            self.catalog_requests.borrow_mut().push(request);
+            return Ok(ClientResponse::Catalog(CatalogResponse::Done));
+        }
         let ClientRequest::Job(job) = request else { panic!("request={request:?}") };
         let JobRequest::Call { group_id: Some(group_id), request: GroupRequest::Feed(request) } = *job else {
             panic!("job={job:?}");
@@ -142,6 +170,21 @@ fn test_unavailable_slow_or_full_group_stops_only_the_watermarks_of_its_own_tabl
             cluster.clock.run_for(&mut rounds, REQUEST_TIMEOUT + SECOND);
             assert!(cluster.measure_lag(1) < SECOND, "rank={rank} latency={latency:?}");
         }
+    }
+}
+
+#[test]
+fn test_pending_intent_stops_only_the_watermarks_and_the_barriers_of_its_table() {
+    for (latency, expected_tables) in [(TICK, vec![]), (REQUEST_TIMEOUT, vec![Some(TableId(2))])] {
+        let (mut cluster, is_coordinator) = (TestCluster::new(3, 3, 0), Cell::new(false));
+        (1..=3).for_each(|index| cluster.reset_start(index));
+        cluster.update_group(1, |group| group.table_bound = Some((TableId(1), Timestamp(1))));
+        cluster.update_group(3, |group| group.latency = latency);
+        let mut rounds = pin!(run_rounds(&cluster, FeedConfig::default(), &is_coordinator));
+        cluster.clock.run_for(&mut rounds, 5 * SECOND);
+        let lags = [1, 2].map(|id| cluster.measure_lag(id));
+        assert!(lags[0] > 4 * SECOND && lags[1] < SECOND, "latency={latency:?} lags={lags:?}");
+        assert_eq!(Vec::from_iter(cluster.list_barrier_tables()), expected_tables, "latency={latency:?}");
     }
 }
 

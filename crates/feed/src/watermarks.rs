@@ -2,7 +2,8 @@
 
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    ClusterMap, FeedMark, FeedRecord, GroupId, GroupOwnership, RangeDigest, TableOwnership, Timestamp, Watermarks,
+    ClusterMap, FeedMark, FeedRecord, GroupId, GroupOwnership, RangeDigest, TableBounds, TableOwnership, Timestamp,
+    Watermarks,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -18,7 +19,9 @@ pub(crate) struct Round {
     lowest_feed_version: u64,
     lowest_sequence: Timestamp,
     highest_sequence: Timestamp,
+    /// It holds for a table only together with `table_bounds`.
     lowest_closed: Timestamp,
+    table_bounds: Rc<TableBounds>,
     lowest_queue_heads: Rc<BTreeMap<TableId, Timestamp>>,
 }
 
@@ -43,6 +46,7 @@ impl Round {
     fn summarize_marks(
         map: &ClusterMap,
         marks: &[&FeedMark],
+        table_bounds: Rc<TableBounds>,
         lowest_queue_heads: Rc<BTreeMap<TableId, Timestamp>>,
     ) -> Option<Self> {
         let is_map_current = marks.iter().all(|mark| mark.map_version <= map.version);
@@ -51,15 +55,27 @@ impl Round {
             lowest_sequence: marks.iter().map(|mark| mark.sequence).min()?,
             highest_sequence: marks.iter().map(|mark| mark.sequence).max()?,
             lowest_closed: marks.iter().map(|mark| mark.closed).min()?,
+            table_bounds,
             lowest_queue_heads,
         })
     }
 
+    /// Returns a timestamp below that of every pending change of `table_id`, or of all tables if that is `None`.
+    fn compute_closed(&self, table_id: Option<TableId>) -> Timestamp {
+        self.table_bounds.limit_closed(self.lowest_closed, table_id)
+    }
+
     /// Returns `None` if a key can have moved to a group without a mark. `map` is the map after the last mark.
-    pub(crate) fn from_marks(map: &ClusterMap, marks: &Marks) -> Option<Self> {
+    pub(crate) fn from_marks(map: &ClusterMap, marks: &Marks, table_bounds: &TableBounds) -> Option<Self> {
         let has_all_groups = map.iterate_active_data_groups().all(|group| marks.contains_key(&group.id));
-        has_all_groups
-            .then(|| Self::summarize_marks(map, &Vec::from_iter(marks.values()), collect_lowest_heads(marks)))?
+        has_all_groups.then(|| {
+            Self::summarize_marks(
+                map,
+                &Vec::from_iter(marks.values()),
+                Rc::new(table_bounds.clone()),
+                collect_lowest_heads(marks),
+            )
+        })?
     }
 
     /// Returns a round for each table that needs no group beside those in `ownership`.
@@ -69,6 +85,7 @@ impl Round {
     pub(crate) fn list_table_rounds(
         map: &ClusterMap,
         marks: &Marks,
+        table_bounds: &TableBounds,
         ownership: &BTreeMap<GroupId, GroupOwnership>,
     ) -> Vec<(TableId, Self)> {
         let mut tables: BTreeMap<TableId, TableMarks<'_>> = BTreeMap::new();
@@ -85,11 +102,11 @@ impl Round {
                 }
             }
         }
-        let lowest_queue_heads = collect_lowest_heads(marks);
+        let (table_bounds, lowest_queue_heads) = (Rc::new(table_bounds.clone()), collect_lowest_heads(marks));
         let rounds = tables.into_iter().filter_map(|(table_id, table)| {
             let has_all_keys = table.digest == RangeDigest::from_range(&table_id.get_range());
             let marks = (has_all_keys && !table.lacks_earlier_owner).then_some(table.marks)?;
-            Some((table_id, Self::summarize_marks(map, &marks, lowest_queue_heads.clone())?))
+            Some((table_id, Self::summarize_marks(map, &marks, table_bounds.clone(), lowest_queue_heads.clone())?))
         });
         rounds.collect()
     }
@@ -109,13 +126,19 @@ pub(crate) struct Barrier {
 /// and because a group's clock can be behind the highest sequence of a round.
 #[derive(Default)]
 pub(crate) struct BarrierTracker {
+    /// The table for which the rounds hold, or `None` if they hold for all.
+    table_id: Option<TableId>,
     /// The lowest feed version and the highest sequence of the first round.
     first_round: Option<(u64, Timestamp)>,
 }
 
 impl BarrierTracker {
+    pub(crate) fn new(table_id: Option<TableId>) -> Self {
+        Self { table_id, first_round: None }
+    }
+
     pub(crate) fn record_round(&mut self, round: &Round) -> Option<Barrier> {
-        let closed_round = self.first_round.take_if(|(_, sequence)| round.lowest_closed >= *sequence);
+        let closed_round = self.first_round.take_if(|(_, sequence)| round.compute_closed(self.table_id) >= *sequence);
         self.first_round.get_or_insert((round.lowest_feed_version, round.highest_sequence));
         closed_round.map(|(feed_version, start)| Barrier { feed_version, start, end: round.highest_sequence })
     }
@@ -150,7 +173,11 @@ impl FeedProgress {
             let (highest, zeros) = (round.highest_sequence, Watermarks::default());
             append_round(
                 &mut self.undelivered_rounds,
-                Watermarks { delivered: highest, resolved: round.lowest_closed, ..zeros },
+                Watermarks {
+                    delivered: highest,
+                    resolved: round.compute_closed(Some(feed.definition.table_id)),
+                    ..zeros
+                },
             );
             // A write that was acknowledged before the round has a commit timestamp below some mark of it.
             append_round(&mut self.unresolved_rounds, Watermarks { resolved: highest, visible: ticket, ..zeros });
@@ -265,7 +292,7 @@ pub(crate) mod tests {
     }
 
     fn build_round(map: &ClusterMap, marks: [FeedMark; 2]) -> Option<Round> {
-        Round::from_marks(map, &(1..).map(GroupId).zip(marks).collect())
+        Round::from_marks(map, &(1..).map(GroupId).zip(marks).collect(), &TableBounds::default())
     }
 
     /// Returns `delivered` and `resolved` after the round of `marks`.
@@ -324,7 +351,8 @@ pub(crate) mod tests {
                     TableOwnership { digest: range.map(RangeDigest::from_range).unwrap_or_default(), earlier_owners };
                 (group_id, [(table_id, table)].into_iter().filter(|_| range.is_some() || source.is_some()).collect())
             });
-            let (_, round) = Round::list_table_rounds(map, &marks, &ownership.collect()).pop()?;
+            let (_, round) =
+                Round::list_table_rounds(map, &marks, &TableBounds::default(), &ownership.collect()).pop()?;
             Some((round.lowest_sequence.0, round.highest_sequence.0))
         };
         let (low, high, nothing) = (Some(&low), Some(&high), (None, None));

@@ -201,6 +201,9 @@ pub enum CatalogRequest {
     CompleteFeedBarriers { feed_version: u64, start: Timestamp, end: Timestamp },
     /// Stores the progress of a backfill that has not ended. Without a range, it ends. Answered by `Done`.
     SaveBackfill { feed_id: TableId, unfilled_ranges: Vec<KeyRange> },
+    /// Like `CompleteFeedBarriers`, for the streams of `table_id` and rounds of only the groups that this table needs.
+    /// Since format version 10. Answered by `Done`.
+    CompleteStreamBarriers { table_id: TableId, feed_version: u64, start: Timestamp, end: Timestamp },
 }
 
 impl CatalogRequest {
@@ -215,6 +218,7 @@ impl CatalogRequest {
             | Self::RecordRefusal { .. }
             | Self::FindRefusal { .. }
             | Self::CompleteFeedBarriers { .. }
+            | Self::CompleteStreamBarriers { .. }
             | Self::SaveBackfill { .. }
             | Self::ListStreams { .. }
             | Self::ChangeStreamArchive(_)

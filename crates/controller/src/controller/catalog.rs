@@ -142,7 +142,11 @@ impl Controller {
                 CatalogResponse::Done
             }
             CatalogRequest::CompleteFeedBarriers { feed_version, start, end } => {
-                self.complete_feed_barriers(context, feed_version, start, end);
+                self.complete_feed_barriers(context, None, feed_version, start, end);
+                CatalogResponse::Done
+            }
+            CatalogRequest::CompleteStreamBarriers { table_id, feed_version, start, end } => {
+                self.complete_feed_barriers(context, Some(table_id), feed_version, start, end);
                 CatalogResponse::Done
             }
             CatalogRequest::Describe { name } => {

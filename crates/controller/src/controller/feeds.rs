@@ -176,10 +176,11 @@ impl Controller {
         self.state.write_version(context);
     }
 
-    /// Gives a sequence to every barrier up to `feed_version` that has none.
+    /// Gives a sequence to every barrier up to `feed_version` that has none, or only to those of the streams of `table_id`.
     pub(super) fn complete_feed_barriers(
         &mut self,
         context: &mut LeaderContext<'_>,
+        table_id: Option<TableId>,
         feed_version: u64,
         start_sequence: Timestamp,
         end_sequence: Timestamp,
@@ -189,8 +190,11 @@ impl Controller {
             true => FeedBarrier { sequence: Some(sequence), ..barrier },
             false => barrier,
         };
+        let is_covered =
+            |feed: &FeedRecord| table_id.is_none_or(|id| id == feed.definition.table_id && feed.get_stream().is_some());
         // A parent precedes its child.
-        for feed in Vec::from_iter(self.state.get_map().feeds.iterate_feeds().cloned()) {
+        for feed in Vec::from_iter(self.state.get_map().feeds.iterate_feeds().filter(|feed| is_covered(feed)).cloned())
+        {
             let parent = feed.definition.parent_id.and_then(|parent_id| self.state.get_map().feeds.get_feed(parent_id));
             let start = complete_barrier(
                 feed.start,

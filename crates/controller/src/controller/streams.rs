@@ -71,7 +71,7 @@ impl Controller {
         let ending_count = self.state.get_map().feeds.iterate_capturing_generations(table.id).count();
         if ending_count + 1 >= MAX_CAPTURING_GENERATION_COUNT {
             return Err(CatalogResponse::Invalid(format!(
-                "table {} has {ending_count} streams that are still DISABLING; wait until one is DISABLED, which needs a \
+                "table {} has {ending_count} streams that are still DISABLING; wait until one is DISABLED, which can need a \
                  quorum in every group",
                 table.name
             )));
@@ -138,8 +138,8 @@ impl Controller {
         self.put_feed(FeedRecord { start: FeedBarrier { sequence, ..feed.start }, ..feed });
     }
 
-    /// Doubles the shards of each stream that has fewer than its settings or its traffic ask for. The parent shows no new
-    /// record until a barrier of all data groups has completed, so nothing starts while one of them has no leader.
+    /// Doubles the shards of each stream that has fewer than its settings or its traffic ask for. The new shards can be placed
+    /// in any data group, so nothing starts while one of them has no leader.
     pub(super) fn reshard_streams(&mut self, context: &LeaderContext<'_>) {
         let mut feeds = self.list_generations(None);
         feeds.retain(|feed| feed.start.sequence.is_some() && feed.end.is_none());
@@ -148,7 +148,7 @@ impl Controller {
             return;
         }
         let loads = StreamLoad::sum_by_feed(self.observations.groups.values().map(|group| &group.load));
-        let can_complete_barrier = self
+        let has_all_leaders = self
             .state
             .get_map()
             .iterate_active_data_groups()
@@ -160,7 +160,7 @@ impl Controller {
             let is_due = self.shard_loads.record_load(context.now, load, parent.shard_count)
                 || parent.shard_count < source.settings.stream.min_shard_count;
             if !is_due
-                || !can_complete_barrier
+                || !has_all_leaders
                 || parent.shard_count == MAX_STREAM_SHARD_COUNT
                 || self.check_table_count(1, 1).is_err()
             {

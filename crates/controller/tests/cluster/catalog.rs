@@ -190,6 +190,24 @@ fn test_index_change_is_pending_until_every_group_has_it() {
 }
 
 #[test]
+fn test_barrier_of_one_table_completes_only_its_streams() {
+    let mut cluster = Cluster::bootstrap_nodes(4, 3);
+    let table_id = create_table(&mut cluster, "inventory").id;
+    let hash_attributes = vec![KeyAttribute { name: "price".into(), key_type: KeyType::Number }];
+    let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::KeysOnly };
+    change_table(&mut cluster, 200, TableChange::CreateIndex(IndexRecord::new("offers".into(), schema, false)));
+    change_table(&mut cluster, 201, TableChange::ChangeStream(StreamChange::Enable(StreamViewType::KeysOnly)));
+    let (start, end) = (Timestamp(1), Timestamp(2));
+    for (table_id, expected_starts) in [(TableId(table_id.0 + 100), [None, None]), (table_id, [None, Some(start)])] {
+        cluster.run_catalog(0, CatalogRequest::CompleteStreamBarriers { table_id, feed_version: u64::MAX, start, end });
+        cluster.run_for(Duration::from_secs(5));
+        let starts =
+            Vec::from_iter(cluster.get_agent(0).get_map().feeds.iterate_feeds().map(|feed| feed.start.sequence));
+        assert_eq!(starts, expected_starts, "table_id={table_id:?}");
+    }
+}
+
+#[test]
 fn test_table_gets_no_further_stream_while_three_are_still_ending() {
     // No process of this harness completes the barriers of feeds.
     let mut cluster = Cluster::bootstrap_nodes(4, 3);

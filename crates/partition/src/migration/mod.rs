@@ -38,7 +38,7 @@ use crate::state::GroupState;
 use crate::tree::Tree;
 use bytes::Bytes;
 use chunk_prefetch::ReceivedChunk;
-use coppicedb_model::{Key, KeyRange};
+use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
     Barrier, GroupId, GroupResponse, GroupResult, GroupStore, LeaderContext, LeaderOutput, MonotonicTime, RequestId,
     Timestamp, decode, encode,
@@ -142,9 +142,11 @@ impl Migrations {
         outgoing.chain(self.incoming.values().map(Incoming::get_range))
     }
 
-    /// See [`Outgoing::get_resolved_bound`].
-    pub(crate) fn iterate_sealed_bounds(&self) -> impl Iterator<Item = Timestamp> {
-        self.outgoing.values().filter_map(Outgoing::get_resolved_bound)
+    /// Returns the table and the [bound](Outgoing::get_resolved_bound) of each sealed migration.
+    pub(crate) fn iterate_sealed_bounds(&self) -> impl Iterator<Item = (TableId, Timestamp)> {
+        let migrations = self.outgoing.values();
+        migrations
+            .filter_map(|migration| Some((TableId::from_key(&migration.range.start), migration.get_resolved_bound()?)))
     }
 
     pub(crate) fn overlaps(&self, range: &KeyRange) -> bool {

@@ -156,7 +156,7 @@ impl<'a> Archiver<'a> {
             self.group.intents.iter().filter_map(|intent| intent.record.get_resolved_bound()).fold(resolved, Ord::min);
         Some(LogMark {
             end,
-            resolved: self.group.migrations.iterate_sealed_bounds().fold(resolved, Ord::min),
+            resolved: self.group.migrations.iterate_sealed_bounds().map(|(_, bound)| bound).fold(resolved, Ord::min),
             map_version: self.group.migrated_ranges.get_map_version(context.map),
             loaded_table_ids: self.group.change_log.get_settings().loaded_table_ids.iter().copied().collect(),
             is_backlogged: self.group.change_log.is_backlogged(),

@@ -16,7 +16,7 @@ use crate::shape::Access;
 use coppicedb_model::{Key, KeyRange, TableId};
 use coppicedb_protocol::{
     FeedMark, FeedRequest, FeedResponse, FeedSchema, FeedValue, GroupError, GroupOwnership, GroupResponse, GroupStore,
-    LeaderContext, Limit, MarkDetails, Overload, RequestId, TableState, Timestamp,
+    LeaderContext, Limit, MarkDetails, Overload, RequestId, TableBounds, TableState, Timestamp,
 };
 
 /// See [`coppicedb_protocol::Watermarks::is_recent`].
@@ -97,7 +97,8 @@ impl<'a> FeedExecutor<'a> {
             FeedRequest::Backfill { feed_id, range } => self.backfill_page(context, *feed_id, range)?,
             FeedRequest::Mark { rank, previous_sequence, watermarks } => {
                 feeds.record_mark(context.now, *rank, watermarks);
-                FeedResponse::Mark(self.build_mark(context, *previous_sequence))
+                let (mark, table_bounds) = self.build_mark(context, *previous_sequence);
+                FeedResponse::Mark(FeedMark { closed: table_bounds.limit_closed(mark.closed, None), ..mark })
             }
             FeedRequest::MarkFeeds { rank, previous_sequence, watermarks, needs_ownership } => {
                 feeds.record_mark(context.now, *rank, watermarks);
@@ -107,8 +108,8 @@ impl<'a> FeedExecutor<'a> {
                     awaited_feed_ids.extend(feeds.get_stream_ids());
                 }
                 let ownership = needs_ownership.then(|| self.collect_ownership(context, watermarks.keys())).flatten();
-                let mark = self.build_mark(context, *previous_sequence);
-                FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids, ownership })
+                let (mark, table_bounds) = self.build_mark(context, *previous_sequence);
+                FeedResponse::DetailedMark(mark, MarkDetails { awaited_feed_ids, ownership, table_bounds })
             }
             FeedRequest::CheckRank { rank } => {
                 FeedResponse::Outranked(feeds.is_outranked(context.map, context.now, *rank))
@@ -264,7 +265,7 @@ impl<'a> FeedExecutor<'a> {
         self.group.feeds.collect_ownership(map, &self.group.tree)
     }
 
-    fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> FeedMark {
+    fn build_mark(&mut self, context: &mut LeaderContext<'_>, previous_sequence: Timestamp) -> (FeedMark, TableBounds) {
         let Group { feeds, state, intents, migrations, migrated_ranges, .. } = &mut *self.group;
         let map = context.map;
         // A group with a full disk keeps its log space for elections. Its marks must still advance, because a record above
@@ -276,16 +277,22 @@ impl<'a> FeedExecutor<'a> {
         };
         feeds.observe_sequence(sequence);
         let captured_intents = intents.iter().filter(|intent| map.feeds.is_captured_key(&intent.record.key));
-        let closed = captured_intents.filter_map(|intent| intent.record.get_resolved_bound()).fold(sequence, Ord::min);
+        let mut table_bounds = TableBounds::default();
+        table_bounds.add_bounds(
+            captured_intents.filter_map(|intent| {
+                Some((TableId::from_key(&intent.record.key), intent.record.get_resolved_bound()?))
+            }),
+        );
         // An intent can move from a group that this round has not marked yet to one that it has.
-        let closed = migrations.iterate_sealed_bounds().fold(closed, Ord::min);
-        FeedMark {
+        table_bounds.add_bounds(migrations.iterate_sealed_bounds());
+        let mark = FeedMark {
             sequence,
-            closed: migrated_ranges.iterate_bounds_after(previous_sequence).fold(closed, Ord::min),
+            closed: migrated_ranges.iterate_bounds_after(previous_sequence).fold(sequence, Ord::min),
             map_version: migrated_ranges.get_map_version(map),
             feed_version: feeds.get_version(),
             queue_heads: feeds.collect_queue_heads(),
             has_readers: feeds.has_readers(context.now),
-        }
+        };
+        (mark, table_bounds)
     }
 }

@@ -390,6 +390,29 @@ fn test_feed_mark_stays_below_an_intent_throughout_its_migration() {
 }
 
 #[test]
+fn test_detailed_mark_bounds_only_the_table_of_an_intent_also_while_its_migration_is_sealed() {
+    let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
+    let previous_sequence = mark_group(cluster, ROOT, Timestamp(0), Timestamp(0)).sequence;
+    let attempt = cluster.issue_attempt_id();
+    let request_id = cluster.submit_prepare(attempt, create_put(&key, 1));
+    let Some(Vote::Yes(vote)) = cluster.take_vote(request_id) else { panic!("the prepare has no yes vote") };
+    let check_mark = |cluster: &mut Cluster| {
+        let request =
+            FeedRequest::MarkFeeds { rank: 0, previous_sequence, watermarks: BTreeMap::new(), needs_ownership: false };
+        let FeedResponse::DetailedMark(mark, details) = call_group(cluster, ROOT, request) else { panic!("no mark") };
+        let [own, other] = [TABLE, FEED].map(|table_id| details.table_bounds.limit_closed(mark.closed, Some(table_id)));
+        assert!(own < vote && other == mark.sequence, "vote={vote:?} mark={mark:?} details={details:?}");
+    };
+    cluster.start_migration(&key);
+    while cluster.call_leader(ROOT, |leader, _| leader.list_owned_ranges().iter().any(|range| range.contains(&key))) {
+        check_mark(cluster);
+        cluster.deliver_call();
+        cluster.advance_time(Duration::from_millis(10));
+    }
+    check_mark(cluster);
+}
+
+#[test]
 fn test_feed_mark_reports_the_map_version_of_a_seal() {
     let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
     cluster.write_item(create_put(&key, 1));
@@ -558,7 +581,11 @@ fn fetch_mark_details(cluster: &mut Cluster, group_id: GroupId, delivered: Times
 fn test_mark_shows_the_ranges_of_a_table_and_their_source_until_it_has_delivered() {
     let (cluster, key) = (&mut add_index(Cluster::new()), create_key("player", 0));
     let whole_table = TableOwnership { digest: RangeDigest::from_range(&TABLE.get_range()), ..Default::default() };
-    let expected_details = MarkDetails { awaited_feed_ids: Vec::new(), ownership: Some([(TABLE, whole_table)].into()) };
+    let expected_details = MarkDetails {
+        awaited_feed_ids: Vec::new(),
+        ownership: Some([(TABLE, whole_table)].into()),
+        table_bounds: TableBounds::default(),
+    };
     assert_eq!(fetch_mark_details(cluster, ROOT, Timestamp(0)), expected_details, "the table has no item yet");
     cluster.write_item(create_put(&key, 1));
     migrate_key(cluster, &key);

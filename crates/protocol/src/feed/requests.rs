@@ -45,7 +45,7 @@ pub struct FeedMark {
     /// At least the sequence of every earlier change of the group, and below that of every later one.
     pub sequence: Timestamp,
     /// Below the commit timestamp of every later change that is captured in the group, or in a range that has left it
-    /// since its previous mark.
+    /// since its previous mark. With [`MarkDetails`], it omits what their `table_bounds` cover.
     pub closed: Timestamp,
     /// A map with this version has every group that a range has left for.
     pub map_version: u64,
@@ -64,6 +64,32 @@ pub struct MarkDetails {
     pub awaited_feed_ids: Vec<TableId>,
     /// `None` unless it was requested and the group knows the source of every range that it has received.
     pub ownership: Option<GroupOwnership>,
+    /// The parts of [`FeedMark::closed`] that hold for one table: those of its intents and of its sealed migrations.
+    pub table_bounds: TableBounds,
+}
+
+/// For each listed table, a timestamp below the commit timestamps of its pending changes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableBounds(BTreeMap<TableId, Timestamp>);
+
+impl TableBounds {
+    /// Lowers the bound of each table of `bounds` to its timestamp.
+    pub fn add_bounds(&mut self, bounds: impl Iterator<Item = (TableId, Timestamp)>) {
+        for (table_id, bound) in bounds {
+            self.0.entry(table_id).and_modify(|lowest| *lowest = bound.min(*lowest)).or_insert(bound);
+        }
+    }
+
+    /// Returns each listed table with its bound.
+    pub fn iterate_bounds(&self) -> impl Iterator<Item = (TableId, Timestamp)> {
+        self.0.iter().map(|(&table_id, &bound)| (table_id, bound))
+    }
+
+    /// Returns `closed`, lowered to the bound of `table_id`, or to those of all tables if that is `None`.
+    pub fn limit_closed(&self, closed: Timestamp, table_id: Option<TableId>) -> Timestamp {
+        let bound = table_id.map_or_else(|| self.0.values().min(), |table_id| self.0.get(&table_id));
+        bound.map_or(closed, |&bound| bound.min(closed))
+    }
 }
 
 /// A queue with records. The value changes with each new record.

@@ -249,9 +249,7 @@ fn test_resharding_is_deferred_while_an_unrelated_group_has_no_quorum() {
     });
 }
 
-/// The barrier of a resharding needs every data group.
 #[test]
-#[should_panic(expected = "known issue 811")]
 fn test_stream_goes_on_if_its_resharding_begins_before_a_failure_is_detected() {
     run_test(async |test| {
         let record_counts = test.list_record_counts().await?;
@@ -263,14 +261,23 @@ fn test_stream_goes_on_if_its_resharding_begins_before_a_failure_is_detected() {
         let has_end =
             test.host.get_map().feeds.get_feed(test.stream.id).is_some_and(|feed| feed.get_end_sequence().is_some());
         let has_records = test.wait_for_new_records(record_counts[0]).await;
-        ensure!(has_end || has_records, "known issue 811: the parent neither ends nor shows new records");
+        ensure!(has_end || has_records, "the parent neither ends nor shows new records");
+        let mut consumer = Consumer::open(&test.simulation, &test.host, &test.table).await;
+        let (mut record_count, deadline) = (0, test.simulation.get_time() + CHECK_TIMEOUT);
+        while record_count < 2 * ITEM_COUNT && test.simulation.get_time() < deadline {
+            record_count += consumer.poll_shards().await?.len() as u64;
+            test.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        let generation_count = consumer.iterate_generations().count();
+        ensure!(
+            record_count == 2 * ITEM_COUNT && generation_count > 1,
+            "record_count={record_count} generation_count={generation_count}"
+        );
         Ok(())
     });
 }
 
-/// A mark has one `closed` for all tables of a group.
 #[test]
-#[should_panic(expected = "known issue 812")]
 fn test_consistent_reads_go_on_while_a_transaction_on_another_table_is_in_doubt() {
     run_test(async |test| {
         let (root_group_id, needed_ids) = (test.table.root_group_id, test.list_feed_owners());
@@ -296,7 +303,7 @@ fn test_consistent_reads_go_on_while_a_transaction_on_another_table_is_in_doubt(
         for index in &test.table.settings.indexes {
             let address = IndexAddress { feed_id: index.feed_id, root_group_id };
             let is_visible = test.wait_until(async || address.wait_for_writes(&test.host).await.is_ok()).await;
-            ensure!(is_visible, "known issue 812: index={} serves no consistent read", index.name);
+            ensure!(is_visible, "index={} serves no consistent read", index.name);
         }
         Ok(())
     });
