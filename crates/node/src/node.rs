@@ -250,6 +250,7 @@ impl Node {
         self.check_storage()?;
         self.now = self.now.max(now);
         self.peers.network.begin_turn(self.now);
+        self.host.begin_turn(self.now);
         let timer_lateness = self.peers.queueing_delay.begin_turn(self.now);
         self.clock.advance_to(now);
         self.slowness.meter.begin_turn(

@@ -39,6 +39,9 @@ pub struct ReplicaConfig {
     pub catch_up_bytes_per_second: u64,
     /// Bulk writes wait for a follower that lags by between 8 and 32 times this size. It must be positive.
     pub lag_step_bytes: usize,
+    /// The age after which only a holder that reaches the controller spends a resume token. A rejoin waits slightly longer
+    /// for a holder that was removed, so it must not be lower on the issuer than on the holder.
+    pub resume_token_lifetime: Duration,
 }
 
 impl Default for ReplicaConfig {
@@ -59,6 +62,7 @@ impl Default for ReplicaConfig {
             budget: Budget::default(),
             catch_up_bytes_per_second: 2 << 20,
             lag_step_bytes: 4 << 20,
+            resume_token_lifetime: Duration::from_secs(600),
         }
     }
 }

@@ -244,6 +244,7 @@ fn generate_replica_config(rng: &mut Rng) -> ReplicaConfig {
         snapshot_chunk_bytes: choose_magnitude(rng, 2e3..200e3) as usize,
         snapshot_bytes_per_second: choose_magnitude(rng, 500e3..50e6) as u64,
         catch_up_bytes_per_second: choose_magnitude(rng, 50e3..10e6) as u64,
+        resume_token_lifetime: heartbeat_interval * 50,
         ..ReplicaConfig::default()
     }
 }

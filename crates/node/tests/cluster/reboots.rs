@@ -4,7 +4,7 @@ use crate::harness::*;
 use coppicedb_controller::{AdminError, AdminRequest, AdminResponse};
 use coppicedb_node::{Node, NodeConfig};
 use coppicedb_protocol::*;
-use coppicedb_storage::memory::MemoryDisk;
+use coppicedb_storage::memory::{DiskImage, MemoryDisk};
 use std::time::Duration;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -159,43 +159,117 @@ fn test_group_serves_after_a_reboot_while_a_peer_is_down() {
     }
 }
 
-/// Node 1 stops cleanly, and node 0 is cut off with its tokens and is removed. Node 1 later returns to its disk from that
-/// stop, and reaches only node 0. Both then have the input of a reboot while node 2 is down.
+const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
+
+/// Returns a cluster with one item, and the indexes of its replicas. The second has stopped cleanly and has left its token
+/// with the first, and the third is down.
+fn create_cluster_with_held_token(node_count: usize) -> (Cluster, Table, [usize; 3]) {
+    let mut cluster =
+        Cluster::bootstrap_cluster(node_count, 2, |_, config| config.replica.resume_token_lifetime = TOKEN_LIFETIME);
+    let table = Table::create_table(&mut cluster);
+    table.put_items(&mut cluster, 0, 0..1, 1);
+    let has_replica = |(_, node): &(usize, &Node)| node.get_replica_host().has_replica(table.0.root_group_id);
+    let indexes = Vec::from_iter(cluster.iterate_nodes().filter(has_replica).map(|(index, _)| index));
+    cluster.crash_node(indexes[2]);
+    cluster.advance_time(2 * SECOND);
+    for begin_step in [Node::begin_shutdown, Node::issue_resume_tokens] {
+        begin_step(cluster.get_node(indexes[1]));
+        cluster.poll_until(|cluster| cluster.get_node(indexes[1]).is_shutdown_complete());
+    }
+    cluster.crash_node(indexes[1]);
+    (cluster, table, indexes.try_into().unwrap())
+}
+
+/// Cuts off node 0, which has the tokens of node 1, and removes it. Returns the disk of node 1 from its stop.
+fn remove_token_holder() -> (Cluster, Table, DiskImage) {
+    let (mut cluster, table, _) = create_cluster_with_held_token(3);
+    let image = cluster.disks[1].create_image();
+    cluster.isolate_node(0);
+    cluster.disks[1].lose_power();
+    (1..3).for_each(|index| cluster.start_node(index));
+    let request = AdminRequest::RemoveNode { node_id: cluster.get_node(0).get_node_id() };
+    (1..3)
+        .for_each(|index| cluster.poll_until(|cluster| cluster.execute_admin_request(index, request.clone()).is_ok()));
+    (cluster, table, image)
+}
+
+/// Acknowledges a write on nodes 1 and 2 as soon as they can, and returns node 1 to `image` beside node 0 only. Both then
+/// have the input of a reboot while node 2 is down. Returns whether they serve the value from before that write.
+fn serves_old_value_after_restore(cluster: &mut Cluster, table: &Table, image: &DiskImage) -> bool {
+    let deadline = cluster.now + TOKEN_LIFETIME + 10 * SECOND;
+    while read_item(cluster, table, 1).is_err() {
+        assert!(cluster.now < deadline, "nodes 1 and 2 do not serve");
+        cluster.advance_time(SECOND / 10);
+    }
+    table.put_items(cluster, 1, 0..1, 2);
+    (1..3).for_each(|index| cluster.crash_node(index));
+    cluster.queued_frames.clear();
+    cluster.heal_network();
+    cluster.disks[1].restore_image(image);
+    cluster.start_node(1);
+    cluster.advance_time(10 * SECOND);
+    read_item(cluster, table, 1) == Ok(ClientResponse::Items([Some(create_item(0, 1))].into()))
+}
+
+fn trust_disk(cluster: &mut Cluster, index: usize) {
+    cluster.advance_time(3 * SECOND);
+    let node_id = cluster.get_node(index).get_node_id();
+    cluster.execute_admin_request(index, AdminRequest::TrustDisk { node_id }).unwrap();
+}
+
+#[test]
+fn test_removed_node_vouches_for_no_old_disk() {
+    let (mut cluster, table, image) = remove_token_holder();
+    assert!(!serves_old_value_after_restore(&mut cluster, &table, &image));
+}
+
+#[test]
+fn test_trusted_disk_does_not_wait_for_a_removed_token_holder() {
+    let (mut cluster, table, _) = remove_token_holder();
+    trust_disk(&mut cluster, 1);
+    cluster.advance_time(3 * SECOND);
+    table.assert_values(&mut cluster, 1, 0..1, 1);
+}
+
+/// The operator has ended the wait, so the holder's token is still valid unless `delay` exceeds its lifetime.
 #[test]
 #[should_panic(expected = "stated limit 844")]
-fn test_removed_node_vouches_for_no_old_disk() {
-    for (is_holder_restarted, message) in [(true, "the control has failed"), (false, "stated limit 844")] {
-        let (mut cluster, table) = create_cluster_with_down_node();
-        cluster.advance_time(2 * SECOND);
-        for begin_step in [Node::begin_shutdown, Node::issue_resume_tokens] {
-            begin_step(cluster.get_node(1));
-            cluster.poll_until(|cluster| cluster.get_node(1).is_shutdown_complete());
-        }
-        cluster.crash_node(1);
-        let image = cluster.disks[1].create_image();
-        cluster.isolate_node(0);
-        cluster.disks[1].lose_power();
-        (1..3).for_each(|index| cluster.start_node(index));
-        let request = AdminRequest::RemoveNode { node_id: cluster.get_node(0).get_node_id() };
-        (1..3).for_each(|index| {
-            cluster.poll_until(|cluster| cluster.execute_admin_request(index, request.clone()).is_ok())
-        });
-        cluster.advance_time(10 * SECOND);
-        table.put_items(&mut cluster, 1, 0..1, 2);
-
-        (1..3).for_each(|index| cluster.crash_node(index));
-        if is_holder_restarted {
-            cluster.crash_node(0);
-            cluster.start_node(0);
-        }
-        cluster.queued_frames.clear();
-        cluster.heal_network();
-        cluster.disks[1].restore_image(&image);
-        cluster.start_node(1);
-        cluster.advance_time(10 * SECOND);
-        let result = read_item(&mut cluster, &table, 1);
-        assert!(result != Ok(ClientResponse::Items([Some(create_item(0, 1))].into())), "{message}");
+fn test_removed_node_vouches_for_no_copy_of_a_trusted_disk() {
+    for (delay, message) in [(TOKEN_LIFETIME, "the control has failed"), (Duration::ZERO, "stated limit 844")] {
+        let (mut cluster, table, image) = remove_token_holder();
+        trust_disk(&mut cluster, 1);
+        cluster.advance_time(delay);
+        assert!(!serves_old_value_after_restore(&mut cluster, &table, &image), "{message}");
     }
+}
+
+#[test]
+fn test_token_outlasts_its_lifetime_only_if_its_holder_reaches_the_controller() {
+    for (node_count, downtime, is_spent) in
+        [(3, TOKEN_LIFETIME / 2, true), (3, 2 * TOKEN_LIFETIME, false), (9, 2 * TOKEN_LIFETIME, true)]
+    {
+        let (mut cluster, table, [holder_index, issuer_index, _]) = create_cluster_with_held_token(node_count);
+        cluster.advance_time(downtime);
+        reboot_node(&mut cluster, issuer_index);
+        cluster.advance_time(5 * SECOND);
+        let result = read_item(&mut cluster, &table, holder_index);
+        assert_eq!(result.is_ok(), is_spent, "node_count={node_count}, downtime={downtime:?}");
+        if !is_spent {
+            trust_disk(&mut cluster, issuer_index);
+        }
+        table.assert_values(&mut cluster, holder_index, 0..1, 1);
+    }
+}
+
+#[test]
+fn test_lone_survivor_does_not_wait_for_a_removed_token_holder() {
+    let (mut cluster, table, _) = remove_token_holder();
+    let node_id = cluster.get_node(2).get_node_id();
+    cluster.crash_node(2);
+    cluster.execute_admin_request(1, AdminRequest::RemoveNode { node_id }).unwrap();
+    cluster.advance_time(5 * SECOND);
+    assert!(!cluster.get_node(1).get_replica_host().is_rejoining());
+    assert!(read_item(&mut cluster, &table, 1).is_err());
 }
 
 #[test]

@@ -72,6 +72,8 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     /// The time of the latest `finish_turn`.
     pub now: MonotonicTime,
+    /// The time of the latest `begin_turn`.
+    pub turn_started_at: MonotonicTime,
 
     pub incarnation: Incarnation,
     pub peer_incarnations: FxHashMap<NodeId, Incarnation>,
@@ -132,6 +134,7 @@ impl Context {
             incarnation: rng.u32(1..),
             rng,
             now,
+            turn_started_at: now,
             peer_incarnations: FxHashMap::default(),
             generations: Generations::default(),
             generation_sequence: NO_RECORD,
@@ -167,6 +170,11 @@ impl Context {
 
     pub fn append_record(&mut self, record: &Record) -> LogSequence {
         self.storage.append_record(|buffer| encode_into(record, buffer))
+    }
+
+    /// Returns the time at which the current input is handled. `now` can precede a pause of the process.
+    pub fn get_input_time(&self) -> MonotonicTime {
+        self.now.max(self.turn_started_at)
     }
 
     /// Sends `body` once the record `required` is synced.

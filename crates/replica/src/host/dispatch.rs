@@ -77,7 +77,8 @@ impl ReplicaHost {
         // The sender takes the answer as a confirmation of these fences, also if it is fenced itself.
         self.fence_replicas(group_id, absent_ids);
         let replica = self.replicas.touch_replica(group_id);
-        let is_token_spent = replica.is_some_and(|replica| replica.spend_resume_token(remote, nonce, resume_token));
+        let is_token_spent =
+            replica.is_some_and(|replica| replica.spend_resume_token(&self.context, remote, nonce, resume_token));
         let report = match (self.node_state.find_tombstone(group_id, local), self.replicas.touch_replica(group_id)) {
             (Some(tombstone), _) => Some(tombstone.clone()),
             (None, Some(replica)) => Some(replica.prepare_report(&mut self.context)),

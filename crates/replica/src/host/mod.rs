@@ -362,6 +362,11 @@ impl ReplicaHost {
         self.context.events.pop_front()
     }
 
+    /// Takes a clock reading that follows the arrival of the turn's messages, by which resume tokens expire.
+    pub fn begin_turn(&mut self, now: MonotonicTime) {
+        self.context.turn_started_at = now;
+    }
+
     /// Runs timers, applies committed entries, proposes open batches, and appends the turn's messages to `messages`.
     pub fn finish_turn(&mut self, now: MonotonicTime, messages: &mut Vec<(NodeId, ReplicaMessage)>) {
         self.context.now = now;

@@ -7,8 +7,11 @@
 //! Invariant: while a holder has an unspent token, no copy of the issuer's disk has made a promise since the token.
 //! Any copy must first rejoin, and so query the holder, which spends or discards the token. No quorum exists without
 //! the issuer and its holders, so these are still members unless one of them has seen another configuration.
+//!
+//! A rejoin skips a removed holder only once the token's lifetime has passed. From then on, the holder spends it only after
+//! a further update of the controller, which would show its removal.
 
-use coppicedb_protocol::{LogIndex, NodeId};
+use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId};
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,9 @@ const SHARED_TOKENS_FORMAT_VERSION: u32 = 10;
 
 /// With fewer voters, one holder suffices.
 const MIN_SHARING_VOTER_COUNT: usize = 5;
+
+/// An issuer waits this fraction of a token's lifetime longer, since its clock can run faster than the holder's.
+const CLOCK_DRIFT_DIVISOR: u32 = 20;
 
 /// A token at its issuer. It is stored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,8 +43,9 @@ pub(super) struct HeldToken {
     value: u64,
     /// The index of the issuer's configuration.
     configuration_index: LogIndex,
-    /// The nonce of the rejoin that has spent it.
-    rejoin_nonce: Option<u64>,
+    expires_at: MonotonicTime,
+    /// The nonce of the only rejoin that can spend it, and the time of that rejoin's first query.
+    claim: Option<(u64, MonotonicTime)>,
 }
 
 impl Replica {
@@ -119,7 +126,8 @@ impl Replica {
     ) {
         // A log that is behind a vote floor can have forgotten a configuration.
         if !self.is_rejoining() && self.is_log_electable(context, self.core.get_last_position()) {
-            let token = HeldToken { issuer, value, configuration_index, rejoin_nonce: None };
+            let expires_at = context.get_input_time() + context.config.resume_token_lifetime;
+            let token = HeldToken { issuer, value, configuration_index, expires_at, claim: None };
             self.held_tokens.insert(issuer.get_node_id(), token);
         }
         context.send_message(self.core.get_address(issuer), Body::ResumeTokenResponse, NO_RECORD);
@@ -130,15 +138,25 @@ impl Replica {
         self.resume_tokens.iter().find(|token| token.holder.get_node_id() == node_id).map(|token| token.value)
     }
 
+    /// Returns whether `id` can still spend a token of this replica, for a rejoin that began at `started_at`.
+    pub(super) fn can_hold_unexpired_token(&self, context: &Context, id: ReplicaId, started_at: MonotonicTime) -> bool {
+        let lifetime = context.config.resume_token_lifetime;
+        self.resume_tokens.iter().any(|token| token.holder == id)
+            && context.now < started_at + lifetime + lifetime / CLOCK_DRIFT_DIVISOR
+    }
+
     /// Returns whether the query with `nonce` spends the token of `sender`. Any other query of its node discards it.
-    pub fn spend_resume_token(&mut self, sender: ReplicaId, nonce: u64, value: Option<u64>) -> bool {
+    pub fn spend_resume_token(&mut self, context: &Context, sender: ReplicaId, nonce: u64, value: Option<u64>) -> bool {
         let Some(token) = self.held_tokens.remove(&sender.get_node_id()) else { return false };
+        let (rejoin_nonce, claimed_at) = token.claim.unwrap_or((nonce, context.get_input_time()));
         let is_valid = (token.issuer, Some(token.value)) == (sender, value)
-            && token.rejoin_nonce.is_none_or(|rejoin_nonce| rejoin_nonce == nonce)
+            && rejoin_nonce == nonce
             && self.get_settled_configuration_index() == Some(token.configuration_index);
         if is_valid {
-            self.held_tokens.insert(sender.get_node_id(), HeldToken { rejoin_nonce: Some(nonce), ..token });
+            self.held_tokens.insert(sender.get_node_id(), HeldToken { claim: Some((nonce, claimed_at)), ..token });
         }
-        is_valid
+        let is_confirmed_member = context.cluster.confirmed_at.is_some_and(|time| time > claimed_at)
+            && !context.cluster.is_removed(self.core.id);
+        is_valid && (claimed_at < token.expires_at || is_confirmed_member)
     }
 }

@@ -31,6 +31,7 @@ impl Run {
             snapshot_chunk_bytes: 1 << rng.u32(7..14),
             catch_up_bytes_per_second: 1 << rng.u32(14..24),
             min_spill_limit_bytes: [64 << 20, 64 << 10, 0][seed as usize % 3],
+            resume_token_lifetime: 3 * SECOND,
             ..ReplicaConfig::default()
         };
         let cluster = Cluster::new(rng.u64(..), MACHINE_COUNT, config);
