@@ -57,3 +57,13 @@ The other tests name only the node that gets the command, so they still check th
 - If two rebooted nodes have both missed D, neither takes its map. The command through them is refused, and works through D for the groups that D has. If they have the only replica of another group, one of them must be removed first.
 - If the network separates A from D, and the operator leaves D out of `--remaining-nodes`, the command starts a second history. `status` through D then shows the unavailable groups, but no conflict.
   A has the disk, the command and the messages of a cluster that D never joined, whose recovery it must accept. `test_recovery_is_refused_although_the_operator_omits_a_replacement_that_is_cut_off` is expected to fail.
+
+**Why the last limit has no fix.** `test_recovery_from_a_node_that_was_down_and_was_not_replaced_is_accepted` is the same execution until A stops, so A has the same disk. A then gets the same commands, and no message in either test.
+Any rule on A therefore gives both the same answer, and a refusal would leave the only copy of the data unused. A rule on the other nodes would have to act before A's input can differ.
+
+| Option | Why it does not help |
+| --- | --- |
+| Require every member of the survivor's configuration and map to be named as remaining or lost. | That is already so: B and C must be removed by their ids, and every other data node of the map must answer or be removed. D joined after A's last write, so it is in neither. |
+| Ask for the number of nodes, or for the lost nodes too. | An operator who has forgotten D gives the answers of the cluster without D. |
+| Refuse a survivor that has long been down. | It has been down equally long in both tests, and a partition needs no downtime. |
+| Let no node join until every member has stored its id. | A is down when D replaces it, so no lost machine could be replaced. |

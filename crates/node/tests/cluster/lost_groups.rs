@@ -148,13 +148,19 @@ fn lose_peers_of_replacement() -> (Cluster, Table, [NodeId; 2]) {
     (cluster, table, node_ids)
 }
 
-/// Returns the cluster of [`lose_peers_of_replacement`] before the loss, and the id of node 0.
-fn replace_first_node() -> (Cluster, Table, NodeId) {
+/// Returns a cluster of three nodes whose items have the value 1, and the id of node 0, which is down.
+fn crash_first_node() -> (Cluster, Table, NodeId) {
     let mut cluster = Cluster::bootstrap_cluster(3, 1, |_, _| {});
     let table = Table::create_table(&mut cluster);
     table.put_items(&mut cluster, 0, 0..8, 1);
     cluster.advance_time(3 * SECOND);
-    let [replaced_id] = crash_nodes(&mut cluster, [0]);
+    let [node_id] = crash_nodes(&mut cluster, [0]);
+    (cluster, table, node_id)
+}
+
+/// Returns the cluster of [`lose_peers_of_replacement`] before the loss, and the id of node 0.
+fn replace_first_node() -> (Cluster, Table, NodeId) {
+    let (mut cluster, table, replaced_id) = crash_first_node();
     cluster.add_node_with_config(NodeConfig {
         join_addresses: [1, 2].map(create_address).into(),
         ..NodeConfig::new(create_address(3))
@@ -265,6 +271,18 @@ fn test_recovery_is_refused_although_the_operator_omits_a_replacement_that_is_cu
     cluster.start_node(0);
     node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
     assert!(cluster.execute_admin_request(0, build_recovery_request(true, &[0])).is_err(), "stated limit 604");
+}
+
+/// Node 0 has the disk and the input that it has in the previous test, but its replicas are the only ones.
+#[test]
+fn test_recovery_from_a_node_that_was_down_and_was_not_replaced_is_accepted() {
+    let (mut cluster, table, _) = crash_first_node();
+    cluster.advance_time(60 * SECOND);
+    let node_ids = crash_nodes(&mut cluster, [1, 2]);
+    cluster.start_node(0);
+    node_ids.into_iter().for_each(|node_id| remove_node(&mut cluster, 0, node_id));
+    cluster.execute_admin_request(0, build_recovery_request(true, &[0])).unwrap();
+    table.assert_values(&mut cluster, 0, 0..8, 1);
 }
 
 /// Node 3 is drained in the map of node 0, and takes the replicas of that node while it is down.
