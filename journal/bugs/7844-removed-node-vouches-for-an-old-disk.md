@@ -22,7 +22,7 @@ The holder's time is read at the start of the turn. The time of its previous tur
 
 **Cost.**
 
-- If the holder is lost during the issuer's reboot, `remove-node` restores their groups only 10.5 minutes after the issuer's start. `trust-disk` ends that wait at once, and `status` says both.
+- If the holder is lost during the issuer's reboot, `remove-node` restores their groups only 10.5 minutes after the issuer's start. `trust-disk` ends that wait at once, and `status` says both. In one run of each on real processes, the groups served 631 s after that start, and 1 s after `trust-disk`.
 - A node that was stopped for over 10 minutes beside a down peer needs `trust-disk` if the controller has no quorum without it, as in a cluster of three.
 
 **Limits.** Within the token's lifetime, a cut-off holder still vouches if the rejoin did not wait: after `trust-disk`, if only removed nodes could form a quorum with the issuer, or if the rejoin ran on an earlier copy that has no token.
