@@ -4,7 +4,7 @@
 //! of these that it changes: shared zones, shared machines, shared processes, nearly full disks, unequal shard indexes
 //! and degraded nodes, the spread of replica counts over the nodes' shares of bytes, and peers.
 //!
-//! Invariant: a group waits for a down member only while all its other members are healthy.
+//! Invariant: a group waits for a down member only while its healthy members are a quorum, or are all its other members.
 
 use super::layout::{Cost, Layout, MAX_MOVE_COUNT, MAX_PEER_COUNT, NodeIndex, REPLICA_FILL};
 use super::leaders::{LeaderCandidates, Leaderships, balance_leaders};
@@ -140,14 +140,17 @@ impl GroupPlan<'_> {
     }
 
     /// Returns whether `node` is down, and the group waits for it no longer.
-    fn is_repair_due(&self, layout: &Layout<'_>, node: NodeIndex, replica_count: usize) -> bool {
+    fn is_repair_due(&self, layout: &Layout<'_>, node: NodeIndex) -> bool {
         let slot = &layout.nodes[node];
         let members = &self.record.members;
+        // Five replicas with two impaired ones have a healthy quorum, as three do with one.
+        let quorum_count = members.len().max(REPLICA_COUNT) / 2 + 1;
+        let replica_count = self.replica_count.min(quorum_count + 1);
         let other_count = members.iter().filter(|&&id| id != slot.id && self.is_healthy_voter(id)).count();
-        let has_second_impaired_member = other_count + 1 < replica_count;
+        let lacks_healthy_members = other_count + 1 < replica_count;
         // Only a complete replica is worth the longer timeouts.
         let is_expected = slot.is_expected && members.contains(&slot.id);
-        !slot.is_starting && ((slot.is_lost && !is_expected) || (slot.is_down && has_second_impaired_member))
+        !slot.is_starting && ((slot.is_lost && !is_expected) || (slot.is_down && lacks_healthy_members))
     }
 
     /// Puts each voter that was replaced while it was down or draining back in the target, instead of an unfinished copy. The voter
@@ -217,7 +220,7 @@ impl GroupPlan<'_> {
             }
             if slot.is_removed && self.target.len() > replica_count {
                 self.remove_member(layout, node);
-            } else if slot.is_leaving || self.is_repair_due(layout, node, replica_count.min(REPLICA_COUNT)) {
+            } else if slot.is_leaving || self.is_repair_due(layout, node) {
                 self.replace_member(layout, Some(node), |_, _| true);
             } else if self.is_out_of_space(layout, node) {
                 if self.replace_member(layout, Some(node), has_room) {

@@ -180,6 +180,21 @@ fn test_only_a_lasting_zone_outage_delays_the_repair_of_its_last_node() {
 }
 
 #[test]
+fn test_controller_of_five_waits_for_a_down_member_only_while_its_healthy_members_are_a_quorum() {
+    for (impaired_count, is_replaced) in [(0, false), (1, false), (2, true)] {
+        let (mut model, _) = create_model(9);
+        let members = model.map.groups[&GroupId::CONTROLLER].members.clone();
+        assert_eq!(members.len(), 5);
+        model.set_state(members[4], NodeState::Down, false);
+        let observation = model.observations.groups.get_mut(&GroupId::CONTROLLER).unwrap();
+        observation.lagging_voters = members[4 - impaired_count..].to_vec();
+        start_copies(&mut model);
+        let target_members = &model.map.groups[&GroupId::CONTROLLER].target_members;
+        assert_eq!(!target_members.contains(&members[4]), is_replaced, "impaired_count={impaired_count}");
+    }
+}
+
+#[test]
 fn test_canceled_drain_cancels_its_unfinished_copies() {
     let (mut model, zone_ids) = create_model(6);
     model.set_state(zone_ids[1], NodeState::Draining, false);

@@ -218,28 +218,39 @@ fn check_second_impaired_member(seed: u64) {
         simulation.stop_cleanly(0).await;
         simulation.require_constant_targets(5 * SECOND).await?;
         let group_ids = simulation.list_target_groups(0);
-        let (full_machine, expected_ids) = (1..9)
+        let (full_machine, mut expected_ids) = (1..9)
             .map(|machine| (machine, &group_ids - &simulation.list_target_groups(machine)))
             .filter(|(_, other_ids)| (&group_ids - other_ids).iter().any(|&id| id != GroupId::CONTROLLER))
             .min_by_key(|(_, other_ids)| (other_ids.is_empty(), !other_ids.contains(&GroupId::CONTROLLER)))
             .context("no machine shares a data group with machine 0")?;
-        // A node without writes would otherwise free enough of its log to be full no longer.
-        for _ in 0..50 {
+        // The controller has five replicas, so its healthy ones are still a quorum.
+        expected_ids.extend(group_ids.get(&GroupId::CONTROLLER));
+        let full_id = simulation.get_world().machines[full_machine].node_id.context("the full machine has no node")?;
+        // The groups that were at their leader's limit of copies, and had not replaced the stopped node, at the last sample.
+        let mut delayed_ids = BTreeSet::new();
+        // Those of them whose copy has replaced the full member meanwhile. They have no second impaired member any more.
+        let mut relieved_ids = BTreeSet::new();
+        let start = simulation.get_time();
+        while simulation.get_time() < start + 5 * SECOND || !delayed_ids.is_empty() {
+            ensure!(simulation.get_time() < start + 120 * SECOND, "delayed_ids={delayed_ids:?} still wait");
+            // A node without writes would otherwise free enough of its log to be full no longer.
             simulation.get_world().machines[full_machine].disk.set_free_bytes(10_000);
             simulation.sleep_for(SECOND / 10).await;
+            let map = simulation.find_latest_map().context("no node is running")?;
+            let waiting_ids = &simulation.list_target_groups(0) - &expected_ids;
+            relieved_ids.extend(delayed_ids.iter().filter(|id| !map.groups[id].members.contains(&full_id)));
+            delayed_ids.extend(waiting_ids.iter().filter(|&&id| is_at_copy_limit(simulation, id)));
+            delayed_ids.retain(|id| waiting_ids.contains(id) && !relieved_ids.contains(id));
+            if simulation.get_time() >= start + 5 * SECOND {
+                let kept_ids = &(&simulation.list_target_groups(0) - &delayed_ids) - &relieved_ids;
+                ensure!(
+                    kept_ids == expected_ids,
+                    "the stopped node has kept_ids={kept_ids:?}, expected_ids={expected_ids:?}"
+                );
+                let has_repair = !(&group_ids - &simulation.list_target_groups(0)).is_empty();
+                ensure!(has_repair, "no data group has replaced the stopped node: kept_ids={kept_ids:?}");
+            }
         }
-        let mut kept_ids = simulation.list_target_groups(0);
-        let has_repair = (&group_ids - &kept_ids).iter().any(|&id| id != GroupId::CONTROLLER);
-        ensure!(has_repair, "no data group has replaced the stopped node: kept_ids={kept_ids:?}");
-        let map = simulation.find_latest_map().context("no node is running")?;
-        let full_id = simulation.get_world().machines[full_machine].node_id.context("the full machine has no node")?;
-        // The controller has five replicas, so a second impaired one does not decide whether it waits. The copy of a group
-        // without items can already have replaced its full member.
-        let must_repair = |id| {
-            id != GroupId::CONTROLLER && map.groups[&id].members.contains(&full_id) && !is_at_copy_limit(simulation, id)
-        };
-        kept_ids.retain(|&id| expected_ids.contains(&id) || must_repair(id));
-        ensure!(kept_ids == expected_ids, "the stopped node has kept_ids={kept_ids:?}, expected_ids={expected_ids:?}");
         simulation.get_world().machines[full_machine].disk.set_free_bytes(1 << 40);
         simulation.get_world().start_process(0);
         Ok(())
