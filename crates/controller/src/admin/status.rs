@@ -61,6 +61,14 @@ fn list_indexes<'a>(map: &ClusterMap, loads: impl Iterator<Item = &'a GroupLoad>
     indexes.into_values().collect()
 }
 
+/// Returns `map` with the nodes that answer as up. Only the controller records the return of a node.
+fn apply_returns(map: &ClusterMap, descriptions: &BTreeMap<NodeId, NodeDescription>) -> ClusterMap {
+    let mut map = map.clone();
+    let down_nodes = map.nodes.values_mut().filter(|node| node.state == NodeState::Down);
+    down_nodes.filter(|node| descriptions.contains_key(&node.id)).for_each(|node| node.state = NodeState::Up);
+    map
+}
+
 pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, NodeDescription>) -> ClusterStatus {
     let leaders = find_leaders(descriptions);
     let replica_count = get_full_replica_count(map);
@@ -139,10 +147,18 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
     let has_space = |group_id, node: &NodeRecord| {
         volumes.can_admit_copy(node.process_id, get_disk(node.id), get_size_bytes(group_id))
     };
+    let is_controller_available = groups.first().is_some_and(|group| group.health != GroupHealth::Unavailable);
+    let is_refusing_copies = |id| get_disk(id).is_refusing_copies;
+    let blocked_moves = if is_controller_available {
+        list_blocked_moves(map, &domains, replica_count, has_space, is_refusing_copies)
+    } else {
+        let map = apply_returns(map, descriptions);
+        list_blocked_moves(&map, &FailureDomains::new(&map), replica_count, has_space, is_refusing_copies)
+    };
     ClusterStatus {
         cluster_id: format!("{:x}", map.cluster_id),
         map_version: map.version,
-        is_controller_available: groups.first().is_some_and(|group| group.health != GroupHealth::Unavailable),
+        is_controller_available,
         under_replicated_group_count: count_groups(GroupHealth::UnderReplicated)
             + count_groups(GroupHealth::Colocated)
             + count_groups(GroupHealth::Unavailable),
@@ -160,9 +176,7 @@ pub(crate) fn build_status(map: &ClusterMap, descriptions: &BTreeMap<NodeId, Nod
         indexes: list_indexes(map, leaders.values().map(|(_, group)| &group.load)),
         streams: super::streams::list_streams(map, leaders.values().map(|(_, group)| &group.load)),
         stream_archive: super::streams::describe_archive(map).map(Box::new),
-        blocked_moves: list_blocked_moves(map, &domains, replica_count, has_space, |id| {
-            get_disk(id).is_refusing_copies
-        }),
+        blocked_moves,
         awaited_addresses: Vec::new(),
         conflicting_clusters: Vec::new(),
         is_superseded: false,

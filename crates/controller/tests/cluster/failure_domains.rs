@@ -3,6 +3,7 @@
 use crate::harness::Cluster;
 use crate::{SECOND, get_status, wait_until_replicated};
 use coppicedb_controller::{AdminRequest, DomainLevel, GroupHealth, MoveKind};
+use coppicedb_protocol::GroupId;
 
 /// Bootstraps a cluster of six nodes, in which node `index` is on machine `index % machine_count`.
 fn bootstrap_on_machines(machine_count: usize) -> Cluster {
@@ -43,6 +44,28 @@ fn test_repair_of_third_machine_waits_for_a_fourth() {
     cluster.add_node();
     wait_until_replicated(&mut cluster, 5, 10 * SECOND);
     assert_eq!(get_status(&mut cluster, 0).blocked_moves, []);
+}
+
+#[test]
+fn test_status_without_a_controller_names_no_repair_of_a_node_that_answers() {
+    let mut cluster = bootstrap_on_machines(3);
+    let is_voter =
+        |cluster: &Cluster, index| cluster.groups[&GroupId::CONTROLLER].voters.contains(&cluster.get_id(index));
+    let [returning_index, stopped_index, running_index] = [([2, 5], false), ([1, 4], true), ([0, 3], true)]
+        .map(|(indexes, expected)| indexes.into_iter().find(|&index| is_voter(&cluster, index) == expected).unwrap());
+    [2, 5].into_iter().for_each(|index| cluster.stop_node(index));
+    cluster.run_for(45 * SECOND);
+    cluster.stop_node(stopped_index);
+    cluster.run_for(5 * SECOND);
+    cluster.start_node(returning_index);
+    cluster.run_for(5 * SECOND);
+    let (status, node_id) = (get_status(&mut cluster, running_index), cluster.get_id(returning_index));
+    assert!(!status.is_controller_available && status.nodes.iter().any(|node| node.id == node_id && node.up));
+    let blocked_moves = status.blocked_moves;
+    assert!(
+        blocked_moves.iter().all(|blocked| !blocked.node_ids.contains(&node_id)),
+        "blocked_moves={blocked_moves:?}"
+    );
 }
 
 #[test]
