@@ -23,7 +23,7 @@ No message or record has changed, so a member of release 0.2.0 is handled in the
 If the claim was wrong and the group needs the fenced member, the group still waits for its other members, since that member's history differs.
 
 **A new failure of the simulator.** A removal that was proposed while the member was silent can commit after its return. Seed 1000120 then counted it as a healthy voter that was dropped.
-The check now counts a voter only if it has answered ever since the change was proposed.
+The check now counts a voter only if it also answered when the change was proposed.
 
 **A gap in that fix.** The independent test of the operator's tools removed C and then started it, as `remove-node` advises. Replicas asked no member of a removed node, so its fence stayed.
 It answered heartbeats and was never checked, so its leader also changed no member for as long as it ran. Such a member is now asked too, and delays only the end of its own fence (`test_fenced_member_of_a_removed_node_counts_and_is_replaced`).
@@ -44,7 +44,14 @@ A fenced member's acknowledgments still do not count, so it would have received 
 
 The tests are `test_two_trusted_disks_of_five_serve_with_one_of_their_fenced_members` and `test_one_of_two_fences_stays_until_a_quorum_has_an_entry_of_the_leaders_term`.
 The test of that message of `status` was removed with the message, since the wait no longer exists. A leader of release 0.2.0 still lifts no fence.
-That remainder has no test that is expected to fail. It is in the released program, and crate tests and the simulator run today's code with the old format.
+That leader has no test, since it is in the released program, and crate tests and the simulator run today's code with the old format.
+The part that today's code could prevent has one. `test_needed_voter_is_replaced_although_the_replica_that_lifted_its_fence_has_restarted` is expected to fail, because B is then left with its fence.
+
+**A review of both exemptions of the simulator's check.** Neither hides a bug.
+
+- That of a fenced voter is narrower than the check of release 0.2.0. There a fenced member got no heartbeat, so it never answered and always counted as lost. Beside an old member, the group also does not survive the loss of its leader
+  until that replica is replaced, and a node cannot hold its replacement beside it. Ending the exemption at the old member's upgrade would report a correct leader that has not had a frame from it yet.
+- That of a returning voter was too wide. It covered a voter that was silent at any moment of a pending change, and outlasted a change of the learners. Now only its silence at the proposal or at the end of that change counts.
 
 ## An interrupted boot made `trust-disk` refuse a current disk
 

@@ -453,6 +453,30 @@ fn test_needed_voter_is_replaced_after_the_return_of_a_member_whose_release_keep
     assert_eq!(cluster.get_host(2).get_statistics().installed_snapshot_count, snapshot_count + 1);
 }
 
+/// Machine 1 stands for release 0.2.0, which as a leader would send nothing to the replica that it has fenced. Machine 0 has
+/// lifted its own fence of that replica, and forgets that when it restarts.
+#[test]
+#[should_panic(expected = "known issue 636")]
+fn test_needed_voter_is_replaced_although_the_replica_that_lifted_its_fence_has_restarted() {
+    let mut cluster = create_cluster(3);
+    cluster.kill_process(2);
+    cluster.write_durably(GROUP);
+    cluster.run_for(SECOND);
+    lose_the_peer_of_a_trusted_disk(&mut cluster);
+    cluster.start_machine(2);
+    cluster.write_durably(GROUP);
+    cluster.kill_process(0);
+    cluster.start_machine(0);
+    let node_id = cluster.machines[1].node_id;
+    [0, 2].into_iter().for_each(|index| cluster.get_host(index).observe_peer_release(node_id, 9));
+    let snapshot_count = cluster.get_host(2).get_statistics().installed_snapshot_count;
+    cluster.start_machine(1);
+    cluster.run_for(5 * SECOND);
+    cluster.verify_groups();
+    let is_replaced = cluster.get_host(2).get_statistics().installed_snapshot_count > snapshot_count;
+    assert!(is_replaced, "known issue 636: machine 2 keeps the replica that machine 1 has fenced");
+}
+
 /// Returns five voters, of which machines 0 and 1 are trusted and the others are down. Machines 3 and 4 are fenced, and have
 /// missed `value_count` values of 64 KiB.
 fn fence_two_of_five_members(value_count: u8) -> Cluster {

@@ -1,7 +1,7 @@
 //! Checks each change of a group's voters against the hosts and zones of their nodes.
 //!
 //! Invariants: a data group that keeps a quorum after the loss of any one host, or of any one zone, still does after the
-//! change. A voter that was removed or did not answer before the change counts as lost already. So does one that was fenced
+//! change. A voter that was removed, or did not answer at the change or its proposal, counts as lost already. So does one that was fenced
 //! beside a member whose release never lifts a fence, since it must be replaced. No change in any group
 //! makes one process, host or zone a quorum that was none before, unless that domain has a majority of the placement.
 
@@ -28,6 +28,8 @@ struct GroupHistory {
     status: GroupStatus,
     /// The placements that the leader has had since it got the voters of `status`.
     placements: Vec<Vec<NodeId>>,
+    /// The live voters when the leader proposed its pending change, if it has one.
+    proposal_voters: Option<Vec<NodeId>>,
 }
 
 type GetDomain = fn(&NodeRecord) -> &str;
@@ -57,7 +59,7 @@ fn check_quorum_domains(
     history: &GroupHistory,
     status: &GroupStatus,
 ) -> Result<()> {
-    let GroupHistory { status: previous, placements } = history;
+    let GroupHistory { status: previous, placements, .. } = history;
     let domains: [GetDomain; 3] = [NodeRecord::get_process_address, |node| &node.machine, |node| &node.zone];
     for get_domain in domains {
         let find_domain = |node_id: &NodeId| map.nodes.get(node_id).map(get_domain);
@@ -118,7 +120,9 @@ impl ConfigurationMonitor {
             let Some(history) = self.groups.get_mut(&group_id).filter(|history| status.term <= history.status.term)
             else {
                 // Under a new leader, several changes can lie between two statuses.
-                self.groups.insert(group_id, GroupHistory { status, placements: vec![group.target_members.clone()] });
+                let proposal_voters = status.has_pending_configuration.then(|| status.live_voters.clone());
+                let placements = vec![group.target_members.clone()];
+                self.groups.insert(group_id, GroupHistory { status, placements, proposal_voters });
                 continue;
             };
             if status.term < history.status.term {
@@ -128,15 +132,22 @@ impl ConfigurationMonitor {
                 history.placements.push(group.target_members.clone());
             }
             let previous = &history.status;
-            if (&status.voters, status.exchanged_voters) != (&previous.voters, previous.exchanged_voters) {
+            let have_voters_changed =
+                (&status.voters, status.exchanged_voters) != (&previous.voters, previous.exchanged_voters);
+            if have_voters_changed || status.learners != previous.learners || !status.has_pending_configuration {
+                history.proposal_voters = None;
+            }
+            if have_voters_changed {
                 check_quorum_domains(map, group_id, history, &status)?;
                 if group_id != GroupId::CONTROLLER {
                     check_fault_tolerance(map, group_id, previous, &status)?;
                 }
                 history.placements = vec![group.target_members.clone()];
-            } else if previous.has_pending_configuration && status.has_pending_configuration {
+            }
+            if status.has_pending_configuration {
                 // A leader cannot take back a change because a voter that was silent at its proposal has returned.
-                status.live_voters.retain(|node_id| previous.live_voters.contains(node_id));
+                let proposal_voters = history.proposal_voters.get_or_insert_with(|| status.live_voters.clone());
+                status.live_voters.retain(|node_id| proposal_voters.contains(node_id));
             }
             history.status = status;
         }
