@@ -35,10 +35,12 @@ The recovery rebuilds all indexes and replaces all streams, as any other does.
 **Still open.** A key that is not an item's, such as a leaf record, an intent or a record of the controller, still stops its group if every replica has lost it and no log has rewritten it. `coppice salvage` is the remedy.
 `test_leaf_record_that_every_replica_has_lost_costs_no_item` is expected to fail. A block whose key file is damaged too still loses its whole key range ([bug 54](7054-sparse-blocks-lose-intact-keys.md)), but only that range.
 
-**What the independent test of the fix found.** It got no wrong answer from reads, indexes, streams, backfills, backups or migrations. These remain:
+**What the independent test of the fix found.** It got no wrong answer from reads, indexes, streams, backfills, backups or migrations. It found three gaps.
 
-- A block can span columns, so damage to the first or last items of a table file also loses the leaf records or retry records beside them. The group then stops as before, in 9 of 9 runs, and `recover-group` says that its replicas may still elect a leader.
-  Ending each block at its column's end would need no new format and narrow that, although one sector can cover two blocks. It was not tried.
-- A failed repair is known only in memory. If the other voters restart while one is down or emptied, the group stops until that one answers or is removed, and `status` advises against the removal.
-  `test_group_with_a_lost_item_serves_after_a_restart_without_one_voter` is expected to fail.
-- The report names no sort key, and `backup status` does not say why its scan waits.
+- A block could span columns, so damage to the first or last items of a table file also lost the leaf records or retry records beside them. The group then stopped as before, in 9 of 9 runs.
+  Each block now ends with its column (`test_block_has_the_keys_of_one_column`). That needs no new format, and costs each table at most one short block for each column. It does not help a file that was written earlier, nor against
+  the loss of a sector that holds both blocks. The group then still stops, and `recover-group` says that its replicas may still elect a leader. Those 9 runs were not repeated.
+- A failed repair was known only in memory. If the other voters restarted while one was down, the group stopped until that one answered or was removed.
+  The node record `failed-repairs` now has a checksum of the ranges, and a repair of exactly those ranges fails at once. Any further loss changes the checksum, and waits for every voter as before, since the absent one can have the only copy.
+  The tests are `test_group_with_a_lost_item_serves_after_a_restart_without_one_voter` and `test_earlier_failed_repair_does_not_cover_an_item_that_is_lost_later`. A replica with a failed repair hashes its lost ranges at each tick.
+- The report names no sort key, and `backup status` does not say why its scan waits. That remains.

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use coppicedb_model::{Direction, KeyRange};
 use coppicedb_protocol::{Column, Effect, RangeMap};
 use coppicedb_storage::Storage;
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::spaces::StoreId;
 
@@ -85,6 +86,18 @@ impl LostRanges {
     /// Returns a number that changes whenever a range is added.
     pub fn get_addition_count(&self) -> u64 {
         self.addition_count
+    }
+
+    pub fn compute_checksum(&self) -> u64 {
+        let mut hasher = Xxh3::new();
+        for (column, ranges) in &self.columns {
+            for bound in ranges.iter().flat_map(|(range, ())| [&range.start, &range.end]) {
+                hasher.update(&[column.0]);
+                hasher.update(&(bound.len() as u64).to_le_bytes());
+                hasher.update(bound);
+            }
+        }
+        hasher.digest()
     }
 
     /// Adds both keys of `effect` if it moves a value that is lost, or whose read may have failed.

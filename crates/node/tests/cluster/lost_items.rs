@@ -300,7 +300,6 @@ fn test_leaf_record_that_every_replica_has_lost_costs_no_item() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 24")]
 fn test_group_with_a_lost_item_serves_after_a_restart_without_one_voter() {
     let (mut cluster, table) = lose_item(3);
     (0..3).for_each(|index| cluster.crash_node(index));
@@ -308,5 +307,20 @@ fn test_group_with_a_lost_item_serves_after_a_restart_without_one_voter() {
     cluster.advance_time(10 * SECOND);
     let keys = (0..ITEM_COUNT).filter(|&id| id != LOST_ID).map(|id| table.build_key(id));
     let result = cluster.execute_request(0, ClientRequest::Read(keys.collect(), 1));
-    assert!(result.is_ok(), "known issue 24: result={result:?}");
+    assert!(result.is_ok(), "result={result:?}");
+    assert!(read_lost_item(&mut cluster, &table).is_err());
+}
+
+/// The stopped voter has the only copy of the second item, and must not fall behind the log.
+#[test]
+fn test_earlier_failed_repair_does_not_cover_an_item_that_is_lost_later() {
+    let (mut cluster, table) = lose_item(3);
+    cluster.crash_node(2);
+    damage_items(&mut cluster, 0..2, &[table.build_key(LOST_ID + 1)], Duration::ZERO);
+    cluster.advance_time(10 * SECOND);
+    let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into(), 1));
+    assert!(result.is_err(), "result={result:?}");
+    cluster.start_node(2);
+    cluster.advance_time(20 * SECOND);
+    table.assert_values(&mut cluster, 0, LOST_ID + 1..ITEM_COUNT, 1);
 }

@@ -2,14 +2,19 @@
 //!
 //! Invariant: the storage discards damaged data only after the record of its loss is synced.
 
+use std::collections::BTreeMap;
+
 use coppicedb_model::KeyRange;
-use coppicedb_protocol::{Column, GroupId, encode};
+use coppicedb_protocol::{Column, GroupId, LOST_ITEM_FORMAT_VERSION, decode_stored, encode};
 use coppicedb_storage::DamagedRange;
 
 use super::ReplicaHost;
 use crate::lost_ranges::ColumnRange;
 use crate::records::{LOST_RANGES_RECORD_KEY, Record, StoredLostRanges};
 use crate::spaces::StoreId;
+
+/// The node record with the checksum of each store's lost ranges that no other voter has. It exists since format version 10.
+const FAILED_REPAIRS_RECORD_KEY: &str = "failed-repairs";
 
 fn list_damaged_ranges(damage: &DamagedRange, store_id: StoreId) -> Vec<ColumnRange> {
     let list_ranges =
@@ -83,6 +88,29 @@ impl ReplicaHost {
         ranges.iter().for_each(|(column, range)| context.storage.delete_range(store_id.get_space(*column), range));
         replica.add_lost_ranges(context, ranges);
         context.storage.request_checkpoint();
+    }
+
+    pub(super) fn load_failed_repairs(&mut self) {
+        let checksums: BTreeMap<StoreId, u64> =
+            self.get_node_record(FAILED_REPAIRS_RECORD_KEY).map(|record| decode_stored(record)).unwrap_or_default();
+        for replica in self.replicas.by_group.values_mut() {
+            if let Some(&checksum) = checksums.get(&replica.core.store_id) {
+                replica.restore_repair_failure(checksum);
+            }
+        }
+    }
+
+    /// Keeps the failed repairs across a restart, after which a voter can be down. Call it at each tick.
+    pub(super) fn update_failed_repairs(&mut self) {
+        let replicas = self.replicas.by_group.values_mut();
+        let checksums: BTreeMap<StoreId, u64> =
+            replicas.filter_map(|replica| Some((replica.core.store_id, replica.update_repair_failure()?))).collect();
+        let record = (!checksums.is_empty()).then(|| encode(&checksums));
+        if self.context.storage.get_format_versions().active >= LOST_ITEM_FORMAT_VERSION
+            && self.get_node_record(FAILED_REPAIRS_RECORD_KEY) != record.as_ref()
+        {
+            self.set_node_record(FAILED_REPAIRS_RECORD_KEY, record);
+        }
     }
 
     /// Puts the lost ranges into the node state, for the checkpoint that begins now.

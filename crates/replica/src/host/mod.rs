@@ -144,6 +144,7 @@ impl ReplicaHost {
         };
         host.load_generations();
         host.load_spilled_logs();
+        host.load_failed_repairs();
         host.handle_damage();
         let has_resume_token = host.load_disk_proofs();
         if !is_current || has_resume_token {
@@ -441,6 +442,7 @@ impl ReplicaHost {
 
     fn handle_tick(&mut self) {
         self.handle_damage();
+        self.update_failed_repairs();
         self.check_fences();
         let context = &mut self.context;
         context.handle_tick();

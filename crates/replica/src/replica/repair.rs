@@ -95,6 +95,8 @@ pub(super) struct RepairReceiver {
     pub is_lost_key_needed: bool,
     phase: Phase,
     search: RangeSearch,
+    /// The checksum of the lost ranges whose repair has failed last, in this process or an earlier one.
+    failure_checksum: Option<u64>,
     /// Selects the source among the other members. It advances when one does not answer or lacks the keys too.
     source_index: usize,
     timeout_exponent: u32,
@@ -115,6 +117,27 @@ impl super::Replica {
     /// Returns whether this replica leads, and has lost keys that every other voter has lost too.
     pub fn leads_with_irreparable_loss(&self) -> bool {
         self.leadership.is_some() && self.repair_receiver.search.has_failed(&self.core)
+    }
+
+    /// Takes the result of [`Self::update_repair_failure`] in the previous process.
+    pub fn restore_repair_failure(&mut self, checksum: u64) {
+        self.repair_receiver.failure_checksum = Some(checksum);
+    }
+
+    /// Lets the repair fail at once if that of the same ranges has failed before, so that it waits for no voter again.
+    /// Returns the checksum of the ranges of the last failure.
+    pub fn update_repair_failure(&mut self) -> Option<u64> {
+        let RepairReceiver { search, failure_checksum, .. } = &mut self.repair_receiver;
+        let lost_ranges = &self.core.lost_ranges;
+        if lost_ranges.is_empty() {
+            *failure_checksum = None;
+        } else if search.has_failed(&self.core) {
+            *failure_checksum = Some(lost_ranges.compute_checksum());
+        } else if failure_checksum.is_some_and(|checksum| checksum == lost_ranges.compute_checksum()) {
+            (search.addition_count, search.failed_pass_count) =
+                (lost_ranges.get_addition_count(), MAX_FAILED_PASS_COUNT);
+        }
+        *failure_checksum
     }
 
     /// Logs `effects`, which delete the lost keys, and steps down so that the next leader loads their result.
@@ -181,6 +204,7 @@ impl RepairReceiver {
         } else if !chunk.ranges.is_empty() {
             self.search.lacking_ids.clear();
             self.search.failed_pass_count = 0;
+            self.failure_checksum = None;
             self.phase = Phase::Received(chunk);
         } else if from == source {
             if !chunk.is_sender_intact && !self.search.lacking_ids.contains(&source) {

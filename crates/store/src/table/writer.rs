@@ -75,7 +75,10 @@ impl TableWriter {
         assert!(*self.last_key < *table_key, "table_key={table_key:?} follows last_key={:?}", self.last_key);
         let value_bytes = value.map_or(0, <[u8]>::len);
         // A large value has a block of its own, so that a read of its neighbors stays small.
-        if (value_bytes > self.block_bytes || self.block.len() >= self.block_bytes) && self.can_start_block(table_key) {
+        let is_block_full = value_bytes > self.block_bytes || self.block.len() >= self.block_bytes;
+        // Damage to a block of items must not also lose the records without which their group cannot serve.
+        let is_new_column = self.last_key.first() != Some(&table_key[0]);
+        if is_new_column || (is_block_full && self.can_start_block(table_key)) {
             self.finish_block()?;
         }
         let previous_key = if self.block.is_empty() {
@@ -92,7 +95,7 @@ impl TableWriter {
         if let Some(prefix) = get_prefix(table_key).filter(|prefix| !self.last_key.starts_with(prefix)) {
             self.hashes.push(KeyHash::from_key(prefix));
         }
-        if self.last_key.first() != Some(&table_key[0]) {
+        if is_new_column {
             self.columns.push(ColumnSummary { column: table_key[0], ..ColumnSummary::default() });
         }
         let summary = self.columns.last_mut().expect("the column was added");

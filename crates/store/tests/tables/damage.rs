@@ -66,6 +66,24 @@ fn check_reads(
 }
 
 #[test]
+fn test_block_has_the_keys_of_one_column() {
+    let (store, ..) = create_store(0);
+    let mut boundary_count = 0;
+    for table in store.layout.iterate_tables() {
+        let key_file = store.directory.open_file(FileName::Keys(table.get_id().number)).unwrap();
+        let mut table_columns = BTreeSet::new();
+        for block_index in 0..table.get_block_count() {
+            let keys = table.read_block_keys(&store.directory, &*key_file, block_index).unwrap();
+            let columns = BTreeSet::from_iter(keys.iter().map(|key| decode_key(key).0));
+            assert_eq!(columns.len(), 1, "block_index={block_index} has columns={columns:?}");
+            table_columns.extend(columns);
+        }
+        boundary_count += table_columns.len().saturating_sub(1);
+    }
+    assert!(boundary_count > 0, "no table has several columns");
+}
+
+#[test]
 fn test_damaged_block_fails_its_reads_and_loses_only_its_listed_keys() {
     let (mut lost_key_count, mut shadowed_key_count) = (0, 0);
     for seed in 0..6 {
