@@ -39,5 +39,5 @@ Asking a leader for its clock was rejected. A node keeps the clock of its start,
 **Cost.** Only while sequences are over a minute ahead, or the clocks that far behind, GetShardIterator reads up to two more blocks of the archive, and fails if it cannot.
 Without evidence the reader starts where release 0.2.0 does, and so can get a needless `TrimmedDataAccessException`. That concerns a header from before format version 10, and a time before the oldest record that an archive still has.
 
-**What remains.** Empty pages still come first if over 128 pages precede the time, which needs a lead of seconds on a busy shard, or a slow archive. No record is skipped.
+**What remains.** Empty pages still come first if over 128 pages precede the time, which needs a lead of seconds on a busy shard, or a slow archive. No record is skipped. That and the needless error each have a test that is expected to fail.
 One record stands for all earlier ones. So if one leader's clock is over a minute ahead of the gateway's, the client's and another leader's, its earlier records are placed by their real age and not by their dates.

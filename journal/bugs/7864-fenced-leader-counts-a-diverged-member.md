@@ -13,7 +13,7 @@ Every quorum has a member that stored the fences, so M learns of them within a t
 **Cost.** M removes a silent S, as the other leaders do.
 
 **Tests.** `test_fenced_member_that_leads_counts_no_member_with_another_history` times out without the fix. Without it, the finder's case on real nodes failed in 3 of 4 runs in which M led.
-With it, the case passed in 11 of 13 such runs, while three clusters of nine nodes shared four busy cores. In the other 2, the cluster was not healthy after the script's 12 s. Their logs were not kept, so their cause is unknown.
+With it, the case passed in 11 of 13 such runs, while three clusters of nine nodes shared four busy cores. In the other 2, the cluster was not healthy after the script's 12 s. Their logs were not kept. A later script failed about as often, always because of [bug 876](7876-trusted-old-disks-look-like-a-rollback.md), which is their likely cause.
 With 40 s, the next 5 such runs passed, and then 8 more with 12 s. So did three runs with current disks.
 
 ## The election before the first query
@@ -31,6 +31,7 @@ No vote waited for M's report, so M counted S if it was elected before any query
 **Cost.** The first campaign of a fenced member can take one more round trip. A fenced member of release 0.2.0 now keeps a fence of the other absent member, so a leader replaces that member, as it does beside any other old member.
 
 **Tests.** `test_fenced_member_that_leads_before_its_first_query_counts_no_member_with_another_history` required the early election that is now refused. It now requires that there is none, and then that S is replaced and all replicas are equal.
-It and its two neighbours, for the old release and the restart, fail without the fix.
+It and its two neighbours, for the old release and the restart, fail without the fix. On nine real nodes, with M as the leader, 27 of 30 runs ended healthy and with equal replicas. The other 3 met bug 876.
 
 **What remains.** A voter of release 0.2.0 sends no query and votes at once. M can count S if the only voter with the fences in its quorum runs that release, and no upgraded one reaches M.
+That code is released, and the tree has no copy of it, so no test shows this.

@@ -602,6 +602,34 @@ fn test_first_page_from_a_time_is_not_empty_although_sequences_are_ahead() {
     }
 }
 
+/// GetShardIterator passes the earlier records only as far as the archive answers.
+#[test]
+#[should_panic(expected = "known issue 841")]
+fn test_first_page_from_a_time_is_not_empty_after_a_stall_of_the_archive() {
+    let cluster = TestCluster::new(3_600);
+    (1..=5).for_each(|unix_ms| cluster.add_record_at(SEQUENCE_LEAD + unix_ms, unix_ms));
+    cluster.sample_for(10);
+    assert!(cluster.move_records());
+    let page = cluster.call_reader(async |reader| {
+        let cursor = reader.open_cursor(build_start(5, Some(10)), &cluster).await?;
+        cluster.is_archive_stalled.set(true);
+        let cursor = reader.skip_earlier_records(cursor, &cluster).await;
+        cluster.is_archive_stalled.set(false);
+        cluster.is_deadline_exceeded.set(false);
+        reader.read_page(cursor, 2, &cluster).await
+    });
+    assert!(!page.unwrap().records.is_empty(), "known issue 841: the first page is empty");
+}
+
+/// The time of the first record was deleted with its object, so nothing shows that it precedes the start time.
+#[test]
+#[should_panic(expected = "known issue 841")]
+fn test_start_time_before_the_oldest_archived_record_succeeds_although_sequences_are_a_day_ahead() {
+    let (cluster, sequences) = expire_first_archived_record(SEQUENCE_LEAD);
+    let page = cluster.read_first_page(build_start(300_000, Some(900)));
+    assert_eq!(page, Ok(sequences[1..].to_vec()), "known issue 841");
+}
+
 #[test]
 fn test_latest_position_of_an_ended_shard_waits_until_no_write_can_precede_its_end() {
     let cluster = TestCluster::new(3_600);

@@ -172,6 +172,46 @@ fn test_two_restored_voters_are_repaired_by_the_third() {
     assert_all_nodes_serve(&mut cluster, &tables, 1);
 }
 
+/// Trusts the old disks of two voters of a group, which then removes its third. Returns the index of that node, which has
+/// started again.
+fn trust_two_restored_voters() -> (Cluster, Vec<Table>, usize) {
+    let (mut cluster, tables, images) = create_cluster_with_images(9, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    let indexes = list_voter_indexes(&mut cluster);
+    // A running leader would prove that the disks are old, and the command would be refused.
+    (0..9).for_each(|index| cluster.crash_node(index));
+    indexes[..2].iter().for_each(|&index| cluster.disks[index].restore_image(&images[index]));
+    (0..9).filter(|&index| index != indexes[2]).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(5 * SECOND);
+    for &index in &indexes[..2] {
+        let node_id = cluster.get_node(index).get_node_id();
+        cluster.execute_admin_request(index, AdminRequest::TrustDisk { node_id }).unwrap();
+    }
+    cluster.advance_time(3 * SECOND);
+    cluster.start_node(indexes[2]);
+    cluster.advance_time(60 * SECOND);
+    (cluster, tables, indexes[2])
+}
+
+#[test]
+#[should_panic(expected = "known issue 876")]
+fn test_absent_voter_stops_no_node_after_two_old_disks_were_trusted() {
+    let (mut cluster, _, absent_index) = trust_two_restored_voters();
+    assert_eq!(list_conflicts(&mut cluster, absent_index), [], "known issue 876");
+}
+
+#[test]
+fn test_two_trusted_old_disks_serve_once_mixed_disks_are_accepted() {
+    let (mut cluster, tables, _) = trust_two_restored_voters();
+    let history = Some(DeclaredHistory { accepts_mixed_disks: true, ..HISTORY });
+    (0..9).for_each(|index| cluster.crash_node(index));
+    cluster.configs.iter_mut().for_each(|config| config.history = history);
+    (0..9).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(20 * SECOND);
+    write_value(&mut cluster, &tables, 0, 2);
+    assert_all_nodes_serve(&mut cluster, &tables, 2);
+}
+
 #[test]
 fn test_power_loss_under_writes_stops_no_node() {
     let (mut cluster, tables, _) = create_cluster_with_images(NODE_COUNT, 1);
