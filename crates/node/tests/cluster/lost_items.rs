@@ -311,16 +311,24 @@ fn test_group_with_a_lost_item_serves_after_a_restart_without_one_voter() {
     assert!(read_lost_item(&mut cluster, &table).is_err());
 }
 
-/// The stopped voter has the only copy of the second item, and must not fall behind the log.
+/// The stopped voter has the only copies of the further items, and must not fall behind the log.
 #[test]
 fn test_earlier_failed_repair_does_not_cover_an_item_that_is_lost_later() {
     let (mut cluster, table) = lose_item(3);
+    let host = cluster.get_node(0).get_replica_host();
+    let group_id = host.list_groups().into_iter().find(|&id| !host.list_lost_ranges(id).is_empty()).unwrap();
+    let is_serving = |cluster: &Cluster| {
+        cluster.iterate_nodes().any(|(_, node)| node.iterate_partition_leaders().any(|(id, ..)| id == group_id))
+    };
+    assert!(is_serving(&cluster));
     cluster.crash_node(2);
-    damage_items(&mut cluster, 0..2, &[table.build_key(LOST_ID + 1)], Duration::ZERO);
+    let keys = Vec::from_iter((0..ITEM_COUNT).filter(|&id| id != LOST_ID).map(|id| table.build_key(id)));
+    damage_items(&mut cluster, 0..2, &keys, Duration::ZERO);
     cluster.advance_time(10 * SECOND);
-    let result = cluster.execute_request(0, ClientRequest::Read([table.build_key(0)].into(), 1));
-    assert!(result.is_err(), "result={result:?}");
+    assert!(cluster.get_node(0).get_replica_host().list_lost_ranges(group_id).len() > 1);
+    assert!(!is_serving(&cluster), "group_id={group_id} serves without the only copy of its items");
     cluster.start_node(2);
     cluster.advance_time(20 * SECOND);
+    table.assert_values(&mut cluster, 0, 0..LOST_ID, 1);
     table.assert_values(&mut cluster, 0, LOST_ID + 1..ITEM_COUNT, 1);
 }
