@@ -28,3 +28,8 @@ Twenty indexes that were added at once on three such nodes took 220 and 234 MiB 
 
 **Cost.** A delivery beyond the allowance takes one more round trip. Reservations need format version 10.
 A backfill waits for slow stores. Beside one disk that could not keep up with the clients, 100 MB took 45 s, 60 s and over 60 s in three runs, and 35 s in one before the fix.
+
+**What remains.** Enabling a stream [raised p99 to seconds on 24 machines](../decisions/1201-an-index-and-a-stream-under-load.md). That did not reproduce on 12 nodes that shared six cores, at 8,000 requests/s:
+the highest p99 of a second after the change was 94 ms before the fix of [bug 880](7880-queue-is-read-too-slowly.md), and 20 ms with it, in one run each. Shared cores hide a saturated node, so the cause is still inferred.
+That run offered half of a peak that was measured without feeds. On three nodes, an index and a stream lowered the peak by 26% and 39% in two pairs of runs, and the stream's 8 shards put that work on few of the 24 leaders.
+`test_new_stream_has_a_shard_for_at_least_every_second_group` shows that concentration, and is expected to fail. More shards by default were not tried, because each consumer polls every shard.

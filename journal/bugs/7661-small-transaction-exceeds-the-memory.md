@@ -18,3 +18,5 @@ Its items are also too small to be shared. In one run with a threshold of one by
 **Result.** The first script now peaks at 350 to 403 MiB. On links of 100 Mbit/s, other tables still fall to between a twentieth and a half of their writes for about 20 s while the entries are delivered, and some leaders change.
 
 **Cost.** A shared item costs one more small write for each index when its record is acknowledged, and a point read when it is delivered. Until an upgrade is finalized, one change still logs a copy for each index.
+
+**What remains.** Each index gets its own copy over the network, and the queues share none before the upgrade is finalized. `test_change_delivers_no_copy_for_each_index` and `test_change_stores_no_copy_for_each_index_before_an_upgrade_is_finalized` count those copies, and are expected to fail.

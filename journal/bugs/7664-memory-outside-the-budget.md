@@ -53,6 +53,7 @@ With 2 GB of items and `--memory 256MB`, the idle node fell from 501 to 239 MiB,
 **Tests.** `test_tails_of_a_table_with_long_hash_keys_take_under_a_fiftieth_of_its_size`, which was expected to fail, and `test_index_takes_under_a_hundredth_of_a_table_whatever_its_keys_and_values_are`.
 
 **Cost.** With keys of 2 KB and many items for each, a point read fetches up to 270 KB instead of 8. Existing tables keep their index until they are merged. The indexes still grow with the data, and take their memory from the item cache.
+`test_memory_of_the_index_of_a_table_grows_more_slowly_than_its_data` shows that, and is expected to fail.
 
 ## Lists of tombstones
 

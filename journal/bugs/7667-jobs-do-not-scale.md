@@ -16,3 +16,4 @@ and a test in `tests/clients/test_boto3_indexes.py` requires that its parts coun
 **Result.** The same 24 nodes fill 41 MB/s. [On separate machines](../decisions/1201-an-index-and-a-stream-under-load.md), 24 nodes fill twice as fast as six.
 
 **What remains.** A backfill has one page in flight for each of at most 256 ranges, so round trips and its slowest range limit it. All reads of `check-index` pass through its endpoint, so its rate is that of one gateway unless the endpoint is a load balancer.
+`test_slow_owner_of_one_page_does_not_stop_the_rest_of_its_range` shows the first limit, and is expected to fail.

@@ -27,3 +27,4 @@ These are single runs of the simulator with over 1,500 groups on 60 machines, of
 
 **What remains.** One node sends every mark, and a read still needs three rounds. With a typical network delay of 30 ms, the reads took up to 4.7 s. A run with 1,500 machines was stopped during its founding because it was too slow, so one group for each machine was not measured.
 The coordinator would then handle 3,000 frames in each round, which takes 0.9 s at 0.3 ms each. Relays that each mark a share of the groups would remove that.
+`test_consistent_read_of_a_table_in_one_group_needs_fewer_marks_than_there_are_groups` counts about 600 marks for one read with 200 groups, and is expected to fail.

@@ -117,6 +117,8 @@ mod tests {
     #[derive(Default)]
     struct RecordingHost {
         steps: RefCell<Vec<&'static str>>,
+        /// The first request gets no answer.
+        is_first_owner_slow: bool,
     }
 
     impl FeedClient for RecordingHost {
@@ -137,6 +139,9 @@ mod tests {
                 request => panic!("request={request:?}"),
             };
             self.steps.borrow_mut().push(step);
+            if self.is_first_owner_slow && self.steps.borrow().len() == 1 {
+                return pending().await;
+            }
             Ok(ClientResponse::Job(JobResponse::Call(Ok(GroupResponse::Feed(Box::new(response))))))
         }
     }
@@ -160,5 +165,18 @@ mod tests {
         let backfill = Backfill { host, address, ranges: vec![RefCell::new(TableId(1).get_range())] };
         assert_eq!(backfill.fill_index().now_or_never(), None);
         assert_eq!(*host.steps.borrow(), ["page", "wait", "wait", "save"]);
+    }
+
+    /// A range has one page in flight, and is never divided among the groups that own it.
+    #[test]
+    #[should_panic(expected = "known issue 667")]
+    fn test_slow_owner_of_one_page_does_not_stop_the_rest_of_its_range() {
+        let address = IndexAddress { feed_id: TableId(2), root_group_id: GroupId(1) };
+        let host = &RecordingHost { is_first_owner_slow: true, ..RecordingHost::default() };
+        let backfill = Backfill { host, address, ranges: vec![RefCell::new(TableId(1).get_range())] };
+        assert_eq!(backfill.fill_index().now_or_never(), None);
+        let page_count = host.steps.borrow().iter().filter(|&&step| step == "page").count();
+        assert_ne!(page_count, 0);
+        assert!(page_count > 1, "known issue 667: page_count={page_count}");
     }
 }

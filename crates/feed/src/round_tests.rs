@@ -211,3 +211,21 @@ fn test_rounds_overlap_while_a_few_groups_are_slow() {
     let round_count = (cluster.mark_count.get() - first_count) / 1_500;
     assert!((12..=4 * 7).contains(&round_count), "round_count={round_count}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 668")]
+fn test_consistent_read_of_a_table_in_one_group_needs_fewer_marks_than_there_are_groups() {
+    const GROUP_COUNT: u32 = 200;
+    let (cluster, is_coordinator) = (TestCluster::new(GROUP_COUNT, 1, 0), Cell::new(false));
+    cluster.update_group(1, |group| group.has_readers = true);
+    let mut rounds = pin!(run_rounds(&cluster, FeedConfig::default(), &is_coordinator));
+    cluster.clock.run_for(&mut rounds, SECOND);
+    let (ticket, first_count) = (Timestamp(cluster.read_sequence()), cluster.mark_count.get());
+    let is_visible = (0..200).any(|_| {
+        cluster.clock.run_for(&mut rounds, TICK);
+        cluster.update_group(1, |_| {}).watermarks.visible >= ticket
+    });
+    assert!(is_visible, "ticket={ticket:?} is not visible");
+    let mark_count = cluster.mark_count.get() - first_count;
+    assert!(mark_count < GROUP_COUNT as usize, "known issue 668: mark_count={mark_count}");
+}

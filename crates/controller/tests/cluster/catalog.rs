@@ -189,6 +189,21 @@ fn test_index_change_is_pending_until_every_group_has_it() {
     assert!(has_seen_deletion && !cluster.get_agent(0).get_map().has_pending_index_change(&table));
 }
 
+/// The owners of the shards store the changes of all groups, in addition to their own items.
+#[test]
+#[should_panic(expected = "known issue 660")]
+fn test_new_stream_has_a_shard_for_at_least_every_second_group() {
+    let mut cluster = Cluster::bootstrap_nodes(4, 24);
+    let count_groups = |cluster: &Cluster| cluster.get_agent(0).get_map().iterate_active_data_groups().count();
+    cluster.run_until(Duration::from_secs(120), |cluster| count_groups(cluster) >= 24);
+    create_table(&mut cluster, "inventory");
+    change_table(&mut cluster, 200, TableChange::ChangeStream(StreamChange::Enable(StreamViewType::NewAndOldImages)));
+    cluster.run_for(Duration::from_secs(5));
+    let feed = cluster.get_agent(0).get_map().feeds.iterate_feeds().next().unwrap().clone();
+    let (shard_count, group_count) = (usize::from(feed.get_stream().unwrap().shard_count), count_groups(&cluster));
+    assert!(2 * shard_count >= group_count, "known issue 660: shard_count={shard_count} group_count={group_count}");
+}
+
 #[test]
 fn test_barrier_of_one_table_completes_only_its_streams() {
     let mut cluster = Cluster::bootstrap_nodes(4, 3);

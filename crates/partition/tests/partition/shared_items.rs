@@ -90,3 +90,30 @@ fn test_item_is_freed_once_its_last_holders_are_deleted() {
         }
     }
 }
+
+/// Returns the number of copies of one large item that 20 indexes make a group store, and deliver.
+fn count_item_copies(format_version: u32) -> (usize, usize) {
+    let mut cluster = create_captured_cluster(20, None);
+    cluster.format_version = format_version;
+    cluster.write_item(create_large_put(&create_key("player", 0)));
+    let stored_bytes = cluster.count_stored_bytes();
+    let batches = list_feed_ids(&cluster).into_iter().flat_map(|feed_id| drain_queue(&mut cluster, feed_id));
+    let delivered_bytes: usize = batches.flatten().flatten().filter_map(|(_, payload)| Some(payload?.len())).sum();
+    (stored_bytes / ITEM_BYTES, delivered_bytes / ITEM_BYTES)
+}
+
+#[test]
+#[should_panic(expected = "known issue 661")]
+fn test_change_stores_no_copy_for_each_index_before_an_upgrade_is_finalized() {
+    let (stored_count, _) = count_item_copies(9);
+    assert!(stored_count <= 2, "known issue 661: stored_count={stored_count}");
+}
+
+/// All indexes have their keys in one group here, so one copy could serve them.
+#[test]
+#[should_panic(expected = "known issue 661")]
+fn test_change_delivers_no_copy_for_each_index() {
+    let (stored_count, delivered_count) = count_item_copies(10);
+    assert_eq!(stored_count, 2);
+    assert!(delivered_count <= 2, "known issue 661: delivered_count={delivered_count}");
+}

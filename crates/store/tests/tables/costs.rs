@@ -323,6 +323,19 @@ fn test_tails_of_a_table_with_long_hash_keys_take_under_a_fiftieth_of_its_size()
 }
 
 #[test]
+#[should_panic(expected = "known issue 664")]
+fn test_memory_of_the_index_of_a_table_grows_more_slowly_than_its_data() {
+    let [small_bytes, large_bytes] = [1_000u32, 8_000].map(|key_count| {
+        let (mut store, mut buffer) = (TestStore::new(0, StoreConfig::default()), WriteBuffer::default());
+        (0..key_count)
+            .for_each(|index| buffer.put(SPACE, &build_key(TableId(1), &index.to_be_bytes(), b""), &[1; 2_000]));
+        store.write_checkpoint(&buffer);
+        store.layout.iterate_tables().map(|table| table.get_memory_bytes() - table.get_filter_bytes()).sum::<u64>()
+    });
+    assert!(large_bytes < 3 * small_bytes, "known issue 664: small_bytes={small_bytes} large_bytes={large_bytes}");
+}
+
+#[test]
 fn test_index_takes_under_a_hundredth_of_a_table_whatever_its_keys_and_values_are() {
     for (hash_key_bytes, sort_key_count, value_bytes) in [
         (2_040, 1, 2_200),
