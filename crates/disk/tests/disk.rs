@@ -293,18 +293,29 @@ fn test_other_users_cannot_read_the_data() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue 110")]
-fn test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint_within_a_minute() {
+/// Returns whether a checkpoint is due a minute after `shrink_value` has changed a few large values among many small ones.
+fn is_checkpoint_due_after_shrinkage(shrink_value: impl Fn(&mut Storage, &[u8])) -> bool {
     let directories = Directories::new();
     let mut opened = directories.open_storage().unwrap();
     for number in 0..10_000u32 {
         opened.storage.put(SPACE, &number.to_be_bytes(), &vec![7; if number < 20 { 300_000 } else { 10 }]);
     }
     complete_checkpoint(&mut opened);
-    (0..20u32).for_each(|number| opened.storage.delete(SPACE, &number.to_be_bytes()));
+    (0..20u32).for_each(|number| shrink_value(&mut opened.storage, &number.to_be_bytes()));
     (0..600).for_each(|_| opened.storage.handle_tick());
-    assert!(opened.storage.needs_checkpoint(), "known issue 110: the deletions wait for the periodic checkpoint");
+    opened.storage.needs_checkpoint()
+}
+
+#[test]
+fn test_deletion_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint_within_a_minute() {
+    assert!(is_checkpoint_due_after_shrinkage(|storage, key| storage.delete(SPACE, key)));
+}
+
+#[test]
+#[should_panic(expected = "known issue 110")]
+fn test_overwrite_of_a_few_large_values_among_many_small_ones_starts_a_checkpoint_within_a_minute() {
+    let is_due = is_checkpoint_due_after_shrinkage(|storage, key| storage.put(SPACE, key, &[7; 10]));
+    assert!(is_due, "known issue 110: the overwrites wait for the periodic checkpoint");
 }
 
 #[test]

@@ -48,6 +48,8 @@ use crate::{
 const RECLAIM_CHECKPOINT_TICKS: u64 = 30;
 /// The smallest deletions that cause a checkpoint wait for this many of those periods.
 const MAX_RECLAIM_PERIOD_COUNT: u64 = 8;
+/// Ticks after which each deleted key counts as an item of the largest size.
+const UNKNOWN_DELETION_TICKS: u64 = 600;
 
 /// Ticks after which any change is checkpointed. Nothing verifies the log, so no data depends on an old frame.
 const MAX_CHECKPOINT_INTERVAL_TICKS: u64 = 6_000;
@@ -163,8 +165,12 @@ impl Storage {
     /// Returns whether the buffered deletions are worth a checkpoint of their own: soon if they free a quarter of the
     /// engine's space, and after proportionally longer if they free less.
     fn has_large_deletions(&self) -> bool {
-        let key_bytes = self.layers.active.get_deletion_count() as u64 * self.engine_status.mean_value_bytes;
         let backlog = self.checkpointer.get_backlog();
+        // Only a checkpoint reads the deleted values, which can be the few large ones among many small ones.
+        let min_value_bytes =
+            if backlog.tick_count >= UNKNOWN_DELETION_TICKS { coppicedb_model::MAX_ITEM_BYTES as u64 } else { 0 };
+        let value_bytes = self.engine_status.mean_value_bytes.max(min_value_bytes);
+        let key_bytes = self.layers.active.get_deletion_count() as u64 * value_bytes;
         let period_count = (backlog.tick_count / RECLAIM_CHECKPOINT_TICKS).min(MAX_RECLAIM_PERIOD_COUNT);
         let min_bytes = (self.engine_status.used_bytes / 4).max(self.config.write_buffer_bytes / 2);
         (backlog.deleted_bytes + key_bytes) * period_count >= min_bytes
