@@ -17,4 +17,5 @@ The independent test of this fix found that a detour which a late round had foun
 
 - **A node that pauses for under 250 ms beside cold reads.** Its measurements equal those of a node whose timers are late because of its own cold reads, and a handoff of that node degrades the next leaders in turn.
   Entry 421 built a narrower rule, which degraded evenly loaded nodes eight times in an hour. `test_pausing_node_is_degraded_although_all_nodes_have_many_cold_reads` in `node/src/slowness/tests.rs` is expected to fail.
-- **The first request over a link that has failed in one direction** waits for the 2.5 s of its try, and then succeeds. Entry 510 rejected an earlier probe, because it adds to an overload. No fix was tried since.
+- **The first request over a link that has failed in one direction** waits for the 2.5 s of its try, and then succeeds. Entry 510 rejected an earlier probe, because it adds to an overload. That wait no longer reproduces in the node tests' cluster, and the change that ended it was not identified.
+  With seven nodes, a write took 0.5 to 0.9 s for each gateway and each direction (`test_first_write_over_a_link_that_has_failed_in_one_direction_ends_before_its_try_times_out`).

@@ -27,6 +27,25 @@ fn test_gateway_reaches_a_leader_with_which_it_has_no_common_peer() {
 }
 
 #[test]
+fn test_first_write_over_a_link_that_has_failed_in_one_direction_ends_before_its_try_times_out() {
+    for (gateway, loses_requests) in (0..7).flat_map(|gateway| [(gateway, false), (gateway, true)]) {
+        let mut cluster = Cluster::bootstrap_cluster(7, 19, |_, config| {
+            config.router.gossip_interval = Duration::from_millis(20);
+        });
+        let table = Table::create_table(&mut cluster);
+        cluster.advance_time(5 * SECOND);
+        table.put_items(&mut cluster, gateway, 0..1, 0);
+        let leader = cluster.find_leader(table.0.root_group_id);
+        let link = if loses_requests { (gateway, leader) } else { (leader, gateway) };
+        cluster.blocked_links.extend((gateway != leader).then_some(link));
+        let started_at = cluster.now;
+        table.put_items(&mut cluster, gateway, 0..1, 1);
+        let latency = cluster.now - started_at;
+        assert!(latency < 2 * SECOND, "link={link:?} has latency={latency:?}");
+    }
+}
+
+#[test]
 fn test_long_detour_follows_changes_of_its_links() {
     for seed in 0..6 {
         let gateway = 3;
