@@ -10,7 +10,15 @@ The sample then keeps its own tables. In every other case it is dropped, as befo
 
 **Cost.** Frames of version 7 have one more request, `ConfirmTables`. Nothing stored changes.
 
-**Still open.** A change that an earlier leader logged still makes a gap: one that arrives after the quorum is lost and before the leader steps down, if that log survives. The next leader cannot tell it from a change that was
-acknowledged before the outage, and a guess could give a second the wrong tables. Confirming the quorum before each catalog change would shorten that period to a round trip; it was not tried.
+**Changes of an earlier leader.** A change that arrived after the quorum was lost and before the leader stepped down still made a gap, if that log survived. The next leader cannot tell it from a change that was
+acknowledged before the outage, and a guess could give a second the wrong tables.
 
-**Tests.** `test_table_that_is_created_at_the_end_of_a_controller_outage_leaves_no_gap` in `crates/sim/src/backup/tests/points.rs`, the expected failure after it, and those in `crates/controller/src/controller/table_changes.rs`.
+The leader now confirms its leadership, as for a read, before it executes a CreateTable, UpdateTable or DeleteTable, and then checks the deadline again. If it steps down instead, the change was never executed, and its gateway tries the next leader.
+That needs no new message, and costs each such change one more round trip to the controller's quorum.
+
+The first draft had the gateway read from the controller before it sent the change. It closed the gap too, but `test_delayed_table_deletion_is_not_applied_after_timeout` then delayed only that read, and no longer tested the deadline of the change.
+
+**Still open.** A quorum that is lost between the confirmation and the commit of the change, which are about a round trip apart, still makes a gap. So can one that is lost just before a change that the controller makes itself.
+
+**Tests.** `test_table_that_is_created_at_the_end_of_a_controller_outage_leaves_no_gap` in `crates/sim/src/backup/tests/points.rs`, the test after it, which failed without the confirmation, and those in `crates/controller/src/controller/table_changes.rs`.
+`test_controller_outage_that_interrupts_table_creations_leaves_no_gap` is expected to fail.

@@ -87,6 +87,9 @@ impl Node {
             LeaderOutput::Call { call_id, group_id, request } => {
                 self.start_call(CallOrigin::Leader { id, call_id }, group_id, request, None);
             }
+            LeaderOutput::Resume(request_id) => {
+                self.run_groups(|groups, context| groups.resume_request(context, id, request_id));
+            }
             LeaderOutput::CallOwner { call_id, request } => {
                 self.start_call(CallOrigin::Leader { id, call_id }, None, request, None);
             }

@@ -39,6 +39,8 @@ pub enum LeaderOutput {
     AskDelegation { attempt: AttemptId, keys: Keys },
     /// Adds a route to the node's cache, from where it spreads.
     PublishRoute(Route),
+    /// Calls [`GroupLeader::resume_request`], if this leadership still lasts.
+    Resume(RequestId),
 }
 
 /// Looks up the owner of a key in a route cache.
@@ -115,6 +117,9 @@ pub trait GroupLeader {
 
     /// Receives the result of a [`LeaderOutput::Call`].
     fn handle_call_result(&mut self, context: &mut LeaderContext<'_>, call_id: u64, result: GroupResult);
+
+    /// Continues the request that has waited for the barrier of a [`LeaderOutput::Resume`].
+    fn resume_request(&mut self, _context: &mut LeaderContext<'_>, _request_id: RequestId) {}
 
     /// Notes that the prefetch for `request_id` has finished. The request id may have been answered and reused since.
     fn handle_prefetch(&mut self, _context: &mut LeaderContext<'_>, _request_id: RequestId) {}

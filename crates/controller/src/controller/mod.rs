@@ -1,7 +1,7 @@
 //! The logic of the controller group's leader.
 //!
 //! Reports only update memory and the pending changes. A round, which runs at a bounded rate, then detects failures,
-//! plans, and writes everything as one version of the map. Catalog changes get a version at once.
+//! plans, and writes everything as one version of the map. Catalog changes get a version each.
 
 mod call_records;
 mod catalog;
@@ -23,15 +23,18 @@ use crate::planner::{LoadBalancer, Observations};
 use crate::topology::{MIN_REPORT_INTERVAL, get_batch_interval, get_extra_report_interval, get_report_interval};
 use coppicedb_model::TableId;
 use coppicedb_protocol::{
-    GroupError, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, LeaderContext, LeaderOutput,
-    MapPosition, MonotonicTime, NodeId, RequestId, Term, encode,
+    Barrier, CatalogRequest, GroupError, GroupId, GroupLeader, GroupRequest, GroupResponse, GroupResult, LeaderContext,
+    LeaderOutput, MapPosition, MonotonicTime, NodeId, RequestId, Term, encode,
 };
 use planning::PendingPlan;
 pub use planning::PlannerConfig;
 use rustc_hash::{FxHashMap, FxHashSet};
 use state::MapState;
 pub(crate) use state::build_recovery_effect;
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 /// The longest delay of the reply to a watch or a deletion.
 pub const LONG_POLL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -56,6 +59,8 @@ pub struct Controller {
     /// The nodes that were last told to report often.
     awaited_nodes: FxHashSet<NodeId>,
     watches: VecDeque<(MonotonicTime, RequestId, Watch)>,
+    /// The changes of tables that wait for a confirmation of this leadership, with their deadlines.
+    unconfirmed_changes: BTreeMap<RequestId, (CatalogRequest, MonotonicTime)>,
     deletions: Vec<catalog::PendingDeletion>,
     record_expiry: call_records::RecordExpiry,
     shard_loads: streams::ShardLoadMonitor,
@@ -91,6 +96,7 @@ impl Controller {
             refused_nodes: registration::RefusedNodes::default(),
             awaited_nodes: FxHashSet::default(),
             watches: VecDeque::new(),
+            unconfirmed_changes: BTreeMap::new(),
             deletions: Vec::new(),
             record_expiry: call_records::RecordExpiry::default(),
             shard_loads: streams::ShardLoadMonitor::default(),
@@ -234,6 +240,11 @@ impl GroupLeader for Controller {
             Some(ControllerRequest::Watch(watch)) => {
                 self.watches.push_back((context.now + LONG_POLL_TIMEOUT, request_id, watch))
             }
+            // A leader that has lost its quorum must not log the change, since no later one could tell a backup its time.
+            Some(ControllerRequest::Catalog(request)) if request.get_call().is_some() => {
+                self.unconfirmed_changes.insert(request_id, (request, deadline));
+                context.outputs.push((Barrier::confirm_after(0), LeaderOutput::Resume(request_id)));
+            }
             Some(ControllerRequest::Catalog(request)) => {
                 self.execute_catalog_request(context, request_id, request);
                 self.answer_watches(context);
@@ -260,6 +271,15 @@ impl GroupLeader for Controller {
         }
     }
 
+    fn resume_request(&mut self, context: &mut LeaderContext<'_>, request_id: RequestId) {
+        let (request, deadline) = self.unconfirmed_changes.remove(&request_id).expect("a request is resumed once");
+        if deadline < context.now {
+            return context.reply_now(request_id, Err(GroupError::Expired));
+        }
+        self.execute_catalog_request(context, request_id, request);
+        self.answer_watches(context);
+    }
+
     /// The result only goes to the log: the next reports show what a command did.
     fn handle_call_result(&mut self, _context: &mut LeaderContext<'_>, _call_id: u64, result: GroupResult) {
         tracing::debug!(?result, "group answered a command");
@@ -283,6 +303,7 @@ impl GroupLeader for Controller {
     }
 
     fn take_queued_request_ids(&mut self) -> Vec<RequestId> {
-        self.watches.drain(..).map(|(_, request_id, _)| request_id).collect()
+        let change_ids = std::mem::take(&mut self.unconfirmed_changes).into_keys();
+        self.watches.drain(..).map(|(_, request_id, _)| request_id).chain(change_ids).collect()
     }
 }

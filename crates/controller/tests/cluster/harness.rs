@@ -414,6 +414,9 @@ impl Cluster {
             LeaderOutput::Call { group_id, request: GroupRequest::Command(command), .. } => {
                 self.groups.get_mut(&group_id).unwrap().commands.push(command);
             }
+            LeaderOutput::Resume(request_id) => {
+                self.run_controller(|controller, context| controller.resume_request(context, request_id));
+            }
             _ => panic!("unexpected output {output:?}"),
         }
     }

@@ -20,7 +20,8 @@ use coppicedb_partition::{
 };
 use coppicedb_protocol::{
     AttemptId, ClusterMap, FeedRequest, GroupError, GroupId, GroupLeader, GroupLoad, GroupRequest, GroupResult,
-    GroupStore, LeaderContext, LeaderOutput, Limit, MAX_LEADER_WAIT, MonotonicTime, Overload, PartitionCounters, Term,
+    GroupStore, LeaderContext, LeaderOutput, Limit, MAX_LEADER_WAIT, MonotonicTime, Overload, PartitionCounters,
+    RequestId, Term,
 };
 use coppicedb_replica::{ReplicaEvent, ReplicaHost, TermConfirmation};
 use deferred_requests::DeferredRequests;
@@ -191,11 +192,21 @@ impl LedGroups {
         call_id: u64,
         result: GroupResult,
     ) {
-        if self.leaderships.get(&id.group_id).is_some_and(|leadership| leadership.pending.get_leadership_id() == id) {
+        if self.has_leadership(id) {
             self.run_leader(context, id.group_id, |leader, context| {
                 leader.handle_call_result(context, call_id, result)
             });
         }
+    }
+
+    pub fn resume_request(&mut self, context: &mut GroupContext<'_>, id: LeadershipId, request_id: RequestId) {
+        if self.has_leadership(id) {
+            self.run_leader(context, id.group_id, |leader, context| leader.resume_request(context, request_id));
+        }
+    }
+
+    fn has_leadership(&self, id: LeadershipId) -> bool {
+        self.leaderships.get(&id.group_id).is_some_and(|leadership| leadership.pending.get_leadership_id() == id)
     }
 
     pub fn find_partition_leader(&self, group_id: GroupId) -> Option<&PartitionLeader> {

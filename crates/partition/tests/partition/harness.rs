@@ -192,6 +192,7 @@ impl Cluster {
                 LeaderOutput::AwaitCommit(attempt) => self.awaited_commits.push(attempt),
                 LeaderOutput::AskVotes { attempt, .. } => self.vote_queries.push(attempt),
                 LeaderOutput::AskDelegation { attempt, keys } => self.delegation_queries.push((attempt, keys)),
+                LeaderOutput::Resume(_) => unreachable!("only the controller resumes requests"),
                 LeaderOutput::PublishRoute(route) => {
                     self.routes.0.replace_range(route.range, (route.group_id, route.generation))
                 }

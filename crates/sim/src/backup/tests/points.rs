@@ -274,8 +274,7 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: boo
             check.pass_second().await;
         }
         let gaps = check.wait_until_archived().await?.gaps;
-        let issue = if delay_seconds == 0 { "known issue 236: " } else { "" };
-        ensure!(gaps.is_empty(), "{issue}delay_seconds={delay_seconds} has left gaps={gaps:?}");
+        ensure!(gaps.is_empty(), "delay_seconds={delay_seconds} has left gaps={gaps:?}");
         machines[1 + restarted_count..].iter().for_each(|&index| simulation.get_world().start_process(index));
         simulation.wait_until_replicated(None).await;
         for (time, is_expected, may_be_uncertain) in times {
@@ -302,9 +301,39 @@ fn test_table_that_is_created_at_the_end_of_a_controller_outage_leaves_no_gap() 
 }
 
 #[test]
-#[should_panic(expected = "known issue 236")]
 fn test_table_whose_creation_is_logged_at_the_start_of_a_controller_outage_leaves_no_gap() {
     check_creation_during_controller_outage(0, false);
+}
+
+/// The quorum is lost between the confirmation of the leadership and the commit of a change.
+#[test]
+#[should_panic(expected = "known issue 236")]
+fn test_controller_outage_that_interrupts_table_creations_leaves_no_gap() {
+    let use_nine_machines = |profile: &mut Profile| profile.machine_count = 9;
+    run_test_with_profile(TEST_TIMEOUT, use_nine_machines, async move |check| {
+        let simulation = &check.simulation;
+        let map = simulation.get_map().context("a node is down")?;
+        let members = map.groups[&GroupId::CONTROLLER].members.iter().skip(1);
+        let machines: Vec<_> = members.filter_map(|&id| simulation.get_world().find_machine(id)).collect();
+        let create_table = async |index| {
+            simulation.sleep_for(Duration::from_micros(250) * index).await;
+            simulation.create_table(&format!("later{index}")).await
+        };
+        let interrupt_quorum = async {
+            simulation.sleep_for(Duration::from_millis(15)).await;
+            machines.iter().for_each(|&index| simulation.get_world().stop_process(index, Termination::Crash));
+            check.sleep_seconds(12).await;
+            // The quorum needs the earlier leader, so its log survives.
+            let (first_machines, later_machines) = machines.split_at(machines.len() / 2);
+            first_machines.iter().for_each(|&index| simulation.get_world().start_process(index));
+            check.sleep_seconds(5).await;
+            later_machines.iter().for_each(|&index| simulation.get_world().start_process(index));
+        };
+        futures::future::join(futures::future::try_join_all((0..60).map(create_table)), interrupt_quorum).await.0?;
+        let gaps = check.wait_until_archived().await?.gaps;
+        ensure!(gaps.iter().all(|gap| gap.end - gap.start < 5), "known issue 236: gaps={gaps:?}");
+        Ok(())
+    });
 }
 
 #[test]
