@@ -12,4 +12,8 @@
 
 **Cost.** While tables or feeds are changed continuously, a node writes its map up to twice as often.
 
-**What remains.** A crash of all nodes in a burst of more than four such changes, with no controller quorum afterwards, has the same effect. Storing only the change would close that, and needs a new record.
+**Bursts.** A crash of all nodes in a burst of more than four such changes had the same effect. From format version 10 on, a node that may not write its whole map stores the changes since its last whole write, in a second record.
+A start applies that record only if the stored map has exactly the version and the epoch on which it builds, so an obsolete one is ignored and is never deleted. With over 256 changed records, the whole map is written instead.
+A change thus costs at most 256 records, and a 256th of the map. Until an upgrade from 0.2.0 is finalized, only the four early writes apply.
+
+`test_group_serves_without_the_controller_after_a_crash_that_follows_many_table_deletions` failed without that record. `test_changes_apply_only_to_the_copy_at_their_base_position` checks obsolete ones.

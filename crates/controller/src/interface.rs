@@ -135,6 +135,8 @@ pub enum AgentOutput {
     /// Replaces the durable record that the next start passes to [`crate::Agent::new`]. The node calls
     /// [`crate::Agent::handle_persisted`] once it is durable. At most one is in progress.
     Persist(Bytes),
+    /// Replaces a second such record, which has the later changes of the map. Its completion is not reported.
+    PersistChanges(Bytes),
     /// Creates the group with this node as its only voter, unless the node already has a replica of it.
     CreateGroup(GroupId),
     /// Makes every replica of a group that the node leads compute its checksum at one log index.

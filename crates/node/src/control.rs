@@ -20,6 +20,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// The node record under which the agent's state is stored.
 pub(crate) const AGENT_RECORD_KEY: &str = "agent";
+/// The node record of [`AgentOutput::PersistChanges`].
+pub(crate) const MAP_CHANGES_RECORD_KEY: &str = "map-changes";
 const JOIN_RECORD_KEY: &str = "join";
 
 /// Returns `None` if the local replica has lost keys without which its group cannot be recovered.
@@ -143,6 +145,9 @@ impl Node {
                 AgentOutput::PublishMap(map) => self.apply_map(map),
                 AgentOutput::Persist(record) => {
                     self.unsynced_agent_record = Some(self.host.set_node_record(AGENT_RECORD_KEY, Some(record)));
+                }
+                AgentOutput::PersistChanges(record) => {
+                    self.host.set_node_record(MAP_CHANGES_RECORD_KEY, Some(record));
                 }
                 AgentOutput::CreateGroup(group_id) => self.host.create_group(group_id),
                 AgentOutput::StartChecksum(group_id) => drop(self.host.begin_checksum(group_id)),

@@ -6,7 +6,7 @@
 
 use crate::bulk::HeldResponses;
 use crate::calls::CallOrigin;
-use crate::control::AGENT_RECORD_KEY;
+use crate::control::{AGENT_RECORD_KEY, MAP_CHANGES_RECORD_KEY};
 use crate::delegated_replies::DelegatedReplies;
 use crate::dispatch::Origin;
 use crate::expiry::PermitRenewal;
@@ -136,12 +136,12 @@ impl Node {
             read_clock_error: config.read_clock_error,
             read_max_confirmed_seconds: config.read_max_confirmed_seconds,
         };
-        let agent_record = host.get_node_record(AGENT_RECORD_KEY).map(|record| &record[..]);
+        let agent_records = [AGENT_RECORD_KEY, MAP_CHANGES_RECORD_KEY].map(|key| Some(&host.get_node_record(key)?[..]));
         let rollbacks = RollbackDetector::load(&host, config.history, unix_time, is_disk_current)?;
         let mut node = Self {
             now,
             map: Arc::default(),
-            agent: Agent::new(agent_config, agent_record, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
+            agent: Agent::new(agent_config, agent_records, host.has_replica(GroupId::CONTROLLER), rng.u64(..), now)?,
             host,
             groups: LedGroups::new(partition, config.planner, config.memory_bytes, rng.fork()),
             router: Router::new(&router, id, rng.u64(..)),

@@ -23,6 +23,10 @@ use std::{sync::Arc, time::Duration};
 const WRITE_INTERVAL_PER_RECORD: Duration = Duration::from_millis(4);
 /// This many writes of a version that groups require can be ahead of that rate.
 const MAX_EARLY_WRITE_COUNT: u32 = 4;
+/// The first format version that has [`StoredChanges`].
+const STORED_CHANGES_FORMAT_VERSION: u32 = 10;
+/// If more records have changed since the latest write of the whole copy, it is written again.
+const MAX_STORED_CHANGE_COUNT: usize = 256;
 
 /// The variant is the format version.
 #[derive(Serialize, Deserialize)]
@@ -39,6 +43,13 @@ enum StoredCopy {
     },
     #[cfg(feature = "next-version")]
     NextVersion(DiskState, MapDelta, BTreeSet<NodeId>),
+}
+
+/// The changes of the map since a [`StoredCopy`]. They are ignored beside a copy at any other position.
+#[derive(Serialize, Deserialize)]
+struct StoredChanges {
+    base_position: MapPosition,
+    delta: MapDelta,
 }
 
 /// A `Remove` query that is answered once its removal is durable.
@@ -69,19 +80,21 @@ pub(super) struct MapCopy {
     durable_version: u64,
     /// Those of the latest write, or else of the stored copy.
     written_facts: UrgentFacts,
+    /// The position of the map in that write or copy, without later [`StoredChanges`].
+    written_position: MapPosition,
     has_unwritten_changes: bool,
     unwritten_answers: Vec<PendingAnswer>,
     /// The version and the answers of the write in progress.
     write: Option<(u64, Vec<PendingAnswer>)>,
     next_write_at: MonotonicTime,
-    /// The later of the feed version and the drop version in the latest write. A group serves under no older map than it has logged.
+    /// The later of the feed version and the drop version in the latest write, also one of changes. A group serves under no older map than it has logged.
     written_required_version: u64,
     /// Each early write moves it by one interval between writes.
     next_early_write_at: MonotonicTime,
 }
 
 impl MapCopy {
-    pub fn from_stored(stored: &[u8], own_id: NodeId) -> Result<Self, DecodeError> {
+    pub fn from_stored(stored: &[u8], stored_changes: Option<&[u8]>, own_id: NodeId) -> Result<Self, DecodeError> {
         let (map, removed_nodes, state) = match decode(stored)? {
             // It can be an old copy that has led alone. Its own epoch then shows that, unless it precedes all epochs.
             StoredCopy::Version1 { map, removed_nodes } => {
@@ -95,6 +108,13 @@ impl MapCopy {
         let mut copy =
             Self { removed_nodes, state, durable_state: state, durable_version: map.header.version, ..Self::default() };
         copy.versioned.apply_delta(map);
+        copy.written_position = copy.versioned.get_map().get_position();
+        if let Some(StoredChanges { base_position, delta }) = stored_changes.map(decode).transpose()?
+            && base_position == copy.written_position
+            && copy.versioned.can_apply(&delta)
+        {
+            copy.versioned.apply_delta(delta);
+        }
         copy.membership_position = copy.versioned.get_map().get_position();
         copy.written_facts = copy.collect_urgent_facts(own_id);
         Ok(copy)
@@ -376,7 +396,8 @@ impl Agent {
         self.check_zone_count();
     }
 
-    /// Writes the whole copy, at a rate that falls with its size unless the write is awaited.
+    /// Writes the whole copy, at a rate that falls with its size unless the write is awaited. A version that groups
+    /// require does not wait for that rate: only the changes since the latest write are then stored.
     pub(super) fn persist_if_due(&mut self, now: MonotonicTime) {
         let copy = &mut self.copy;
         let facts = copy.collect_urgent_facts(self.config.node.id);
@@ -384,9 +405,20 @@ impl Agent {
             !copy.has_controller_version() || !copy.unwritten_answers.is_empty() || facts != copy.written_facts;
         let required_version = copy.versioned.get_map().feeds.version.max(copy.versioned.get_map().drop_version);
         let is_early = required_version > copy.written_required_version && now >= copy.next_early_write_at;
-        if !copy.has_unwritten_changes || copy.write.is_some() || !(is_awaited || is_early || now >= copy.next_write_at)
-        {
+        if !copy.has_unwritten_changes || copy.write.is_some() {
             return;
+        }
+        if !(is_awaited || is_early || now >= copy.next_write_at) {
+            if required_version <= copy.written_required_version || self.format_version < STORED_CHANGES_FORMAT_VERSION
+            {
+                return;
+            }
+            let delta = copy.versioned.build_delta(copy.written_position.version);
+            if delta.base_version != 0 && delta.records.len() <= MAX_STORED_CHANGE_COUNT {
+                copy.written_required_version = required_version;
+                let changes = StoredChanges { base_position: copy.written_position, delta };
+                return self.outputs.push(AgentOutput::PersistChanges(encode(&changes)));
+            }
         }
         let map = copy.versioned.build_delta(0);
         let interval = WRITE_INTERVAL_PER_RECORD * map.records.len() as u32;
@@ -397,6 +429,7 @@ impl Agent {
         copy.written_required_version = required_version;
         copy.has_unwritten_changes = false;
         copy.written_facts = facts;
+        copy.written_position = copy.versioned.get_map().get_position();
         copy.next_write_at = now + interval;
         copy.write = Some((map.header.version, std::mem::take(&mut copy.unwritten_answers)));
         let (removed_nodes, state) = (copy.removed_nodes.clone(), copy.state);
@@ -416,7 +449,7 @@ mod tests {
     #[test]
     fn test_copy_without_an_epoch_opens_as_active() {
         let stored = StoredCopy::Version1 { map: VersionedMap::default().build_delta(0), removed_nodes: [].into() };
-        let copy = MapCopy::from_stored(&encode(&stored), NodeId(1)).unwrap();
+        let copy = MapCopy::from_stored(&encode(&stored), None, NodeId(1)).unwrap();
         assert_eq!([copy.state, copy.durable_state], [DiskState::Active; 2]);
     }
 
@@ -425,7 +458,25 @@ mod tests {
         let mut map = VersionedMap::default().build_delta(0);
         map.records.push((1, crate::versioned_map::Record::Epoch(1, Some(7))));
         let stored = StoredCopy::Version1 { map, removed_nodes: [].into() };
-        let copy = MapCopy::from_stored(&encode(&stored), NodeId(1)).unwrap();
+        let copy = MapCopy::from_stored(&encode(&stored), None, NodeId(1)).unwrap();
         assert_eq!([copy.state, copy.durable_state], [DiskState::Confirmed; 2]);
+    }
+
+    #[test]
+    fn test_changes_apply_only_to_the_copy_at_their_base_position() {
+        let build_delta = |base_version, version, epoch_id| {
+            let mut delta = MapDelta { base_version, ..VersionedMap::default().build_delta(0) };
+            delta.header.version = version;
+            delta.records.push((1, crate::versioned_map::Record::Epoch(1, Some(epoch_id))));
+            delta
+        };
+        let base_position = MapPosition { version: 5, epoch_id: Some(7) };
+        let changes = encode(&StoredChanges { base_position, delta: build_delta(5, 8, 7) });
+        for (version, epoch_id, expected_version) in [(5, 7, 8), (5, 6, 5), (4, 7, 4), (6, 7, 6), (9, 7, 9)] {
+            let map = build_delta(0, version, epoch_id);
+            let stored = StoredCopy::Version2 { map, removed_nodes: [].into(), state: DiskState::Confirmed };
+            let copy = MapCopy::from_stored(&encode(&stored), Some(&changes), NodeId(1)).unwrap();
+            assert_eq!(copy.versioned.get_map().version, expected_version, "version={version}, epoch_id={epoch_id}");
+        }
     }
 }

@@ -73,16 +73,17 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Creates an agent from the record of its last [`AgentOutput::Persist`], if there was one. `seed` must differ
-    /// between processes.
+    /// Creates an agent from the records of its last [`AgentOutput::Persist`] and [`AgentOutput::PersistChanges`], if
+    /// there were any. `seed` must differ between processes.
     pub fn new(
         config: AgentConfig,
-        stored: Option<&[u8]>,
+        [stored, stored_changes]: [Option<&[u8]>; 2],
         has_controller_replica: bool,
         seed: u64,
         now: MonotonicTime,
     ) -> Result<Self, DecodeError> {
-        let stored = stored.map(|stored| map_copy::MapCopy::from_stored(stored, config.node.id)).transpose()?;
+        let stored =
+            stored.map(|stored| map_copy::MapCopy::from_stored(stored, stored_changes, config.node.id)).transpose()?;
         // A disk can have been rolled back to the bootstrap map, so an interrupted bootstrap is never resumed.
         let stored = stored.filter(|copy| has_controller_replica || copy.has_controller_version());
         let has_stored_map = stored.is_some();

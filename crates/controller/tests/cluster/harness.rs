@@ -93,6 +93,7 @@ pub struct Node {
     pub config: AgentConfig,
     pub agent: Option<Agent>,
     pub stored: Option<Bytes>,
+    stored_changes: Option<Bytes>,
     unsynced: Option<Bytes>,
 }
 
@@ -220,7 +221,7 @@ impl Cluster {
             read_clock_error: || Some(Duration::ZERO),
             read_max_confirmed_seconds: || u64::MAX,
         };
-        self.nodes.push(Node { config, agent: None, stored: None, unsynced: None });
+        self.nodes.push(Node { config, agent: None, stored: None, stored_changes: None, unsynced: None });
         self.wipe_node(index);
     }
 
@@ -247,8 +248,8 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let controller = self.groups.get(&GroupId::CONTROLLER);
         let has_replica = controller.is_some_and(|group| group.voters.contains(&node.config.node.id));
-        node.agent =
-            Some(Agent::new(node.config.clone(), node.stored.as_deref(), has_replica, seed, self.now).unwrap());
+        let records = [node.stored.as_deref(), node.stored_changes.as_deref()];
+        node.agent = Some(Agent::new(node.config.clone(), records, has_replica, seed, self.now).unwrap());
         self.live_nodes.insert(node.config.node.id, index);
         self.addresses.insert(node.config.node.peer_address.clone(), index);
     }
@@ -262,6 +263,7 @@ impl Cluster {
     pub fn wipe_node(&mut self, index: usize) {
         self.stop_node(index);
         self.nodes[index].stored = None;
+        self.nodes[index].stored_changes = None;
         let node_id = NodeId(self.get_rng().u64(1..1 << 40));
         self.nodes[index].config.node.id = node_id;
         self.nodes[index].config.node.process_id = node_id;
@@ -505,6 +507,7 @@ impl Cluster {
                 }
                 AgentOutput::PublishMap(_) | AgentOutput::RaiseFormatVersion(_) => {}
                 AgentOutput::Persist(record) => assert!(self.nodes[index].unsynced.replace(record).is_none()),
+                AgentOutput::PersistChanges(record) => self.nodes[index].stored_changes = Some(record),
                 AgentOutput::CreateGroup(group_id) => {
                     let group = Group { voters: vec![node_id], ..Group::default() };
                     assert!(self.groups.insert(group_id, group).is_none(), "group_id={group_id} was created twice");

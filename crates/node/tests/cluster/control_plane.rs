@@ -456,15 +456,15 @@ fn test_few_nodes_of_a_sparse_cluster_dial_the_controller_for_a_new_map() {
     assert!(sender_count <= 4 * GRID_WIDTH, "sender_count={sender_count}");
 }
 
-#[test]
-fn test_group_serves_without_the_controller_after_a_crash_that_follows_a_table_deletion() {
+/// Crashes all nodes soon after `deletion_count` table deletions, and writes to another table without a controller.
+fn assert_service_after_deletions_and_crash(deletion_count: usize) {
     let mut cluster = Cluster::bootstrap_cluster(7, 706, |_, _| {});
     let mut tables: Vec<_> = (0..300)
         .map(|index| Table::create_dated_table(&mut cluster, &format!("table-{index}"), Duration::ZERO))
         .collect();
     let controller_indexes = crate::known_issues::list_member_indexes(&mut cluster, GroupId::CONTROLLER);
     let lost_indexes = &controller_indexes[..2];
-    let deleted_table = tables.pop().unwrap();
+    let deleted_tables = tables.split_off(tables.len() - deletion_count);
     tables.retain(|table| {
         let member_indexes = crate::known_issues::list_member_indexes(&mut cluster, table.0.root_group_id);
         !member_indexes.iter().any(|index| lost_indexes.contains(index))
@@ -473,9 +473,13 @@ fn test_group_serves_without_the_controller_after_a_crash_that_follows_a_table_d
     // This change starts the interval between two writes of the map.
     Table::create_dated_table(&mut cluster, "latest", Duration::ZERO);
     cluster.advance_time(Duration::from_millis(200));
-    let call = CallIdentity::new(cluster.allocate_id().into(), 1);
-    let request = CatalogRequest::Delete { name: deleted_table.0.name.clone(), call };
-    cluster.submit_request(0, ClientRequest::Catalog(request));
+    for (index, table) in deleted_tables.iter().enumerate() {
+        if index > 0 {
+            cluster.advance_time(Duration::from_millis(100));
+        }
+        let call = CallIdentity::new(cluster.allocate_id().into(), 1);
+        cluster.submit_request(0, ClientRequest::Catalog(CatalogRequest::Delete { name: table.0.name.clone(), call }));
+    }
     cluster.advance_time(Duration::from_millis(500));
 
     (0..7).for_each(|index| cluster.crash_node(index));
@@ -483,4 +487,14 @@ fn test_group_serves_without_the_controller_after_a_crash_that_follows_a_table_d
     started_indexes.iter().for_each(|&index| cluster.start_node(index));
     cluster.advance_time(Duration::from_secs(5));
     tables[0].put_items(&mut cluster, started_indexes[0], 0..1, 0);
+}
+
+#[test]
+fn test_group_serves_without_the_controller_after_a_crash_that_follows_a_table_deletion() {
+    assert_service_after_deletions_and_crash(1);
+}
+
+#[test]
+fn test_group_serves_without_the_controller_after_a_crash_that_follows_many_table_deletions() {
+    [9, 14, 19].into_iter().for_each(assert_service_after_deletions_and_crash);
 }
