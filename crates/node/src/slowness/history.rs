@@ -23,8 +23,8 @@ pub(super) struct DelaySummary {
     /// Reached in `TAIL_WINDOW_COUNT` recent windows. Other nodes are compared with this, so a stall that every node has
     /// now and then makes none of them an outlier.
     pub tail: Duration,
-    /// Reached in `OCCASIONAL_WINDOW_COUNT` windows of the whole history. A delay that is so common can fall into half of
-    /// the recent windows of one node by chance.
+    /// Reached in `OCCASIONAL_WINDOW_COUNT` windows of the whole history, or in one recent window, since it can just have
+    /// begun. A delay that is so common can fall into half of the recent windows of one node by chance.
     pub occasional: Duration,
     /// Reached in `PERSISTENT_WINDOW_COUNT` of the last `PERSISTENCE_PERIOD_WINDOW_COUNT` windows, which chance does not
     /// explain.
@@ -48,7 +48,9 @@ impl DelayHistory {
         DelaySummary {
             sustained: self.find_reached_delay(SUSTAINED_WINDOW_COUNT, WINDOW_COUNT),
             tail: self.find_reached_delay(TAIL_WINDOW_COUNT, WINDOW_COUNT),
-            occasional: self.find_reached_delay(OCCASIONAL_WINDOW_COUNT, HISTORY_WINDOW_COUNT),
+            occasional: self
+                .find_reached_delay(OCCASIONAL_WINDOW_COUNT, HISTORY_WINDOW_COUNT)
+                .max(self.find_reached_delay(1, WINDOW_COUNT)),
             persistent: self.find_reached_delay(PERSISTENT_WINDOW_COUNT, PERSISTENCE_PERIOD_WINDOW_COUNT),
         }
     }

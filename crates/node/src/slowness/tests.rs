@@ -115,17 +115,18 @@ fn test_outlier_is_degraded_with_its_cause() {
     }
 }
 
-/// Runs seven nodes that each pause in a third of the windows.
-fn count_windows_with_degraded_nodes(seed: u64, window_count: usize) -> usize {
+/// Runs seven nodes that each pause in one of `mean_period` windows.
+fn count_windows_with_degraded_nodes(seed: u64, window_count: usize, mean_period: u8) -> usize {
     let mut mesh = Mesh::new(7);
     let mut rng = fastrand::Rng::with_seed(seed);
-    let mut choose_hardware = |()| if rng.u8(..3) == 0 { Hardware { lateness_ms: 60, ..HEALTHY } } else { HEALTHY };
+    let mut choose_hardware =
+        |()| if rng.u8(..mean_period) == 0 { Hardware { lateness_ms: 60, ..HEALTHY } } else { HEALTHY };
     (0..window_count).filter(|_| !mesh.run_windows(1, &[(); 7].map(&mut choose_hardware)).is_empty()).count()
 }
 
 #[test]
 fn test_equal_nodes_that_pause_at_random_are_not_degraded() {
-    assert_eq!(count_windows_with_degraded_nodes(1, 600), 0);
+    assert_eq!(count_windows_with_degraded_nodes(1, 600, 3), 0);
 }
 
 #[test]
@@ -137,10 +138,25 @@ fn test_node_that_stays_slow_after_a_stall_of_all_nodes_is_degraded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 32")]
 fn test_equal_nodes_that_begin_to_pause_at_random_are_not_degraded() {
     for seed in 0..100 {
-        assert_eq!(count_windows_with_degraded_nodes(seed, 20), 0, "known issue 32: seed={seed}");
+        assert_eq!(count_windows_with_degraded_nodes(seed, 20, 3), 0, "seed={seed}");
+    }
+}
+
+#[test]
+fn test_node_that_becomes_slow_at_a_single_stall_of_all_nodes_is_degraded() {
+    let mut mesh = Mesh::new(5);
+    mesh.run_windows(1, &[PAUSING; 5]);
+    assert_eq!(mesh.run_windows(10, &[PAUSING]), [(0, Degradation::Cpu)]);
+}
+
+/// One node can have four pauses before most others have had one.
+#[test]
+#[should_panic(expected = "known issue 32")]
+fn test_equal_nodes_that_begin_to_pause_rarely_are_not_degraded() {
+    for seed in 0..100 {
+        assert_eq!(count_windows_with_degraded_nodes(seed, 20, 10), 0, "known issue 32: seed={seed}");
     }
 }
 
