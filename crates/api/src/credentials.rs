@@ -194,15 +194,35 @@ fn read_text(path: &Path) -> Result<String, CredentialsError> {
     Ok(encoding_rs::UTF_8.decode(&content).0.into_owned())
 }
 
+fn iterate_raw_lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().flat_map(|line| line.split('\r'))
+}
+
 /// Returns each line without its comment and its surrounding whitespace.
 fn iterate_lines(text: &str) -> impl Iterator<Item = &str> {
-    text.lines().flat_map(|line| line.split('\r')).map(|line| strip_comment(line).trim())
+    iterate_raw_lines(text).map(|line| strip_comment(line).trim())
+}
+
+/// Returns the name of a restriction that `raw_line` has after its start, where it is a part of a value or a comment.
+fn find_embedded_restriction(raw_line: &str) -> Option<&'static str> {
+    let is_ignored = |character: char| character.is_whitespace() || ['"', '\''].contains(&character);
+    let text = raw_line.replace(is_ignored, "").to_ascii_lowercase();
+    let patterns = [("role=read", ROLE_SETTING), ("role:read", ROLE_SETTING), ("tables=", TABLES_SETTING)];
+    patterns.into_iter().find(|(pattern, _)| text.rfind(pattern) > Some(0)).map(|(_, setting)| setting)
 }
 
 fn parse_sections(text: &str, reader: Reader) -> Result<Vec<Section<'_>>, String> {
     let mut sections = Vec::new();
     let mut section = Section { name: "default", ..Section::default() };
-    for (line, line_number) in iterate_lines(text).zip(1..) {
+    for ((line, raw_line), line_number) in iterate_lines(text).zip(iterate_raw_lines(text)).zip(1..) {
+        if reader == Reader::Node
+            && !line.is_empty()
+            && let Some(setting) = find_embedded_restriction(raw_line)
+        {
+            return Err(format!(
+                "line {line_number}: {setting} follows other text, where it would restrict nothing; give it a line of its own"
+            ));
+        }
         if let Some(header) = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
             let name = header.trim().trim_start_matches("profile ").trim();
             sections.push(std::mem::replace(&mut section, Section { name, ..Section::default() }));
@@ -364,6 +384,13 @@ mod tests {
             (format!("{CLEAN_FILE}read_only = true"), "line 4: unknown setting"),
             (format!("{CLEAN_FILE}talbes = chat-*"), "line 4: unknown setting"),
             (format!("{CLEAN_FILE}hunter2="), "line 4: unknown setting"),
+            (format!("{CLEAN_FILE}tables = game-* ; role = read-only"), "line 4: role follows other text"),
+            (format!("{CLEAN_FILE}role = read-write # Tables = hunter2"), "line 4: tables follows other text"),
+            (format!("{CLEAN_FILE}region = us-east-1role = read-only"), "line 4: role follows other text"),
+            (format!("{CLEAN_FILE}output = json\u{2028}role=read-only"), "line 4: role follows other text"),
+            (format!("{CLEAN_FILE}{TOKEN_SETTING} = hunter2role=read-only"), "line 4: role follows other text"),
+            (format!("{}tables=chat", CLEAN_FILE.trim_end()), "line 3: tables follows other text"),
+            (format!("{CLEAN_FILE}[role = read-only]"), "line 4: role follows other text"),
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();
             fs::write(file.path(), format!("{CLEAN_FILE}Region = eu-west-1\n[sso]\noutput = json")).unwrap();
@@ -375,6 +402,13 @@ mod tests {
             }
             assert!(Credentials::load(file.path()).is_ok(), "a client refuses content={content:?}");
         }
+    }
+
+    #[test]
+    fn test_node_accepts_comments_that_mention_restrictions() {
+        let text = format!("{CLEAN_FILE}# role = read-only\n ; tables = chat\nrole = read-write # tables: all of them");
+        let credentials = Credentials::parse(&text, Reader::Node).unwrap();
+        assert_eq!(credentials.find_key("AKID").unwrap().1.role, Role::ReadWrite);
     }
 
     #[test]
