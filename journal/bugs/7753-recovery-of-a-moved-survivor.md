@@ -11,3 +11,14 @@
 **Test.** `test_last_node_can_be_recovered_after_its_disk_has_moved_to_a_new_address` fails without the fix.
 
 **Cost.** Such a request passes over the nodes of the map once more.
+
+## Through another node
+
+**Found by** the independent test of the operator's tools. Through another data node the recovery was refused in 4 of 4 runs, and through a gateway in 9 of 12. The refusal again advised removing the survivor.
+
+**Cause.** A node learns a shard's new address only from a message of that shard, and a moved shard writes only to its peers and successors.
+
+**Fix.** While the survey has silent nodes, it asks for their shard indexes at each address of `--remaining-nodes`, and at the addresses of their processes' other shards. An answer amends the map like any message.
+The refusal now says to add a moved node's new address to that flag.
+
+**Test.** `test_other_node_finds_a_moved_survivor_by_the_remaining_addresses`.

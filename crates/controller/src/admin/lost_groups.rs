@@ -11,6 +11,9 @@ use crate::messages::NodeDescription;
 use coppicedb_protocol::{ClusterMap, GroupId, GroupRecord, LogIndex, NodeId, PeerAddress, Term};
 use std::collections::{BTreeMap, BTreeSet};
 
+const SILENT_NODE_REMEDY: &str = "start that node, and add its new address to --remaining-nodes if it has moved, or run \
+    `coppice admin remove-node` if its data is permanently lost";
+
 type Descriptions = BTreeMap<NodeId, NodeDescription>;
 
 /// The answers of one round.
@@ -132,8 +135,7 @@ fn check_silent_nodes(map: &ClusterMap, descriptions: &Descriptions) -> Result<(
     let mut nodes = map.nodes.values().filter(|node| !node.is_gateway_only && !map.is_node_removed(node.id));
     match nodes.find(|node| !descriptions.contains_key(&node.id)) {
         Some(node) => Err(format!(
-            "the controller is lost, and {} does not answer and can have newer replicas; start that node, or run \
-             `coppice admin remove-node` if its data is permanently lost",
+            "the controller is lost, and {} does not answer and can have newer replicas; {SILENT_NODE_REMEDY}",
             format_node(map, node.id)
         )),
         None => Ok(()),
@@ -157,10 +159,7 @@ fn find_survivor(map: &ClusterMap, survey: &Survey, group: &GroupRecord) -> Resu
         .retain(|&&id| map.nodes.contains_key(&id) && !map.is_node_removed(id) && !descriptions.contains_key(&id));
     if !silent_nodes.is_empty() {
         let node_ids = Vec::from_iter(silent_nodes.iter().map(ToString::to_string)).join(", ");
-        return Err(format!(
-            "node {node_ids} may have a replica of it; start that node, or run `coppice admin remove-node` if its data is \
-             permanently lost"
-        ));
+        return Err(format!("node {node_ids} may have a replica of it; {SILENT_NODE_REMEDY}"));
     }
     let newest = replicas.iter().max_by_key(|(node_id, replica)| (replica.last_position, replica.is_intact, *node_id));
     let &(survivor_id, survivor) =

@@ -8,7 +8,7 @@ use super::operations::{Descriptions, Operation, Step, StepResult};
 use super::tasks::{Reply, Target};
 use crate::admin::lost_groups::{Survey, Survivor, find_survivors};
 use crate::controller::build_recovery_effect;
-use crate::messages::{Answer, ControllerRequest, ControllerResponse, Query, encode_catalog_request};
+use crate::messages::{Answer, ControllerRequest, ControllerResponse, PeerMessage, Query, encode_catalog_request};
 use crate::{
     AdminError, AdminResponse, AgentOutput, DAMAGED_SURVIVOR_FORMAT_VERSION, GroupRecovery, HostedReplica, LocalNode,
     RecoveredGroup,
@@ -16,7 +16,7 @@ use crate::{
 use coppicedb_protocol::{
     CallIdentity, CatalogRequest, CatalogResponse, GroupCommand, GroupId, GroupRequest, GroupResponse, LogIndex,
     LossReport, MonotonicTime, NodeId, PeerAddress, RecoveryProgress, StreamChange, TableChange, TableSettings, Term,
-    decode, parse_shard_address,
+    decode, format_shard_address, parse_shard_address,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -248,6 +248,29 @@ impl Agent {
         }
     }
 
+    /// Without a controller, this node learns a shard's new address only from a message of that shard. So it asks for each
+    /// silent one at the remaining addresses, and at those of its process's other shards.
+    fn probe_moved_nodes(&mut self, run: &RecoveryRun, descriptions: &Descriptions) {
+        let map = self.get_map().clone();
+        let data_nodes = map.nodes.values().filter(|node| !node.is_gateway_only && !map.is_node_removed(node.id));
+        let (answering_nodes, silent_nodes): (Vec<_>, Vec<_>) =
+            data_nodes.partition(|node| descriptions.contains_key(&node.id));
+        let shard_indexes =
+            BTreeSet::from_iter(silent_nodes.iter().map(|node| parse_shard_address(&node.peer_address).1));
+        let process_ids = BTreeSet::from_iter(silent_nodes.iter().map(|node| node.process_id));
+        let siblings = answering_nodes.iter().filter(|node| process_ids.contains(&node.process_id));
+        let mut process_addresses = BTreeSet::from_iter(siblings.map(|node| node.get_process_address()));
+        process_addresses.extend(run.remaining_addresses.iter().map(|address| &address[..]));
+        let answering_addresses = BTreeSet::from_iter(answering_nodes.iter().map(|node| &node.peer_address));
+        for process_address in process_addresses {
+            let addresses = shard_indexes.iter().map(|&index| format_shard_address(process_address, index));
+            for address in addresses.filter(|address| !answering_addresses.contains(address)) {
+                let call_id = self.allocate_call_id();
+                self.send_message(address, PeerMessage::Query { call_id, query: Query::Describe });
+            }
+        }
+    }
+
     fn finish_survey(&mut self, now: MonotonicTime, mut run: Box<RecoveryRun>, survey: &Survey) -> StepResult {
         if !self.reporting.has_reached_controller() && self.bootstrap.get_uptime(now) < CONTACT_TIMEOUT {
             run.deadline = now + SURVEY_TIMEOUT;
@@ -260,6 +283,7 @@ impl Agent {
         let survivors = match find_survivors(map, survey, &run.group_ids, &run.remaining_addresses) {
             Ok(survivors) => survivors,
             Err(_) if now < run.deadline => {
+                self.probe_moved_nodes(&run, &survey.descriptions);
                 self.forward_removals_to_replicas(&mut run, &survey.descriptions);
                 return Ok(Step::Wait(Operation::RecoverGroups(run), now + POLL_INTERVAL));
             }

@@ -28,6 +28,7 @@ mod lost_groups;
 mod lost_items;
 mod lost_ledger;
 mod memory;
+mod moved_survivors;
 mod other_clusters;
 mod reboots;
 mod rollbacks;
