@@ -50,6 +50,9 @@ pub struct StepSummary {
     pub other_players_within_limits: bool,
     /// `within_limits` in an open loop of at least 60 s.
     pub in_limit: bool,
+    /// The names of the limits that make `within_limits` false.
+    #[serde(skip)]
+    pub exceeded_limits: Vec<String>,
 }
 
 impl StepSummary {
@@ -83,6 +86,8 @@ impl StepSummary {
             .filter(|(class, latencies)| latencies.get_quantile_ms(0.99) > class.get_limit_ms(round_trip_ms))
             .map(|(class, _)| *class)
             .collect();
+        self.exceeded_limits = slow_classes.iter().map(|class| format!("the p99 of {class:?}")).collect();
+        self.exceeded_limits.extend((!has_few_failures).then(|| "failed and dropped requests".into()));
         self.within_limits = has_few_failures && slow_classes.is_empty();
         self.other_players_within_limits = has_few_failures && matches!(*slow_classes, [] | [RequestClass::ViralWrite]);
         self.in_limit = self.within_limits
@@ -97,11 +102,12 @@ impl fmt::Display for StepSummary {
             Some(rate) => write!(formatter, "Offered {rate:.0} requests/s")?,
             None => write!(formatter, "Closed loop")?,
         }
+        let excess = format!("over the limits ({})", self.exceeded_limits.join(", "));
         let verdict = match (self.in_limit, self.within_limits, self.other_players_within_limits) {
             (true, ..) => "in limit",
             (_, true, _) => "within the limits, but not an open loop of 60 s",
             (_, _, true) => "only the viral hash key is over its limit",
-            _ => "over the limits",
+            _ => &excess,
         };
         writeln!(formatter, " for {:.0} s: {verdict}", self.duration_seconds)?;
         writeln!(
@@ -147,6 +153,14 @@ mod tests {
     fn is_in_limit(mut step: StepSummary, round_trip_ms: f64) -> bool {
         step.derive_results(round_trip_ms);
         step.in_limit
+    }
+
+    #[test]
+    fn test_verdict_names_the_exceeded_limits() {
+        let mut step = StepSummary { dropped_count: 2, ..create_step(RequestClass::GetItem, 15, 1000) };
+        step.derive_results(0.0);
+        let text = step.to_string();
+        assert!(text.contains("over the limits (the p99 of GetItem, failed and dropped requests)"), "text={text}");
     }
 
     #[test]
