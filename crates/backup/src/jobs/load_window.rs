@@ -30,8 +30,8 @@ struct WindowState {
     in_flight_bytes: u64,
     /// The least latency of a chunk of up to [`MIN_LIMIT_BYTES`], which is the time of a commit without queues.
     base_latency: Option<Duration>,
-    /// The latency of the latest chunk that started with no other in flight, up to [`MAX_BASE_LATENCY`]. It replaces
-    /// `base_latency` while every chunk is too large to measure that.
+    /// The latency of the latest chunk that started with no other in flight, up to twice [`MAX_BASE_LATENCY`], as
+    /// through a remote leader. It replaces `base_latency` while every chunk is too large to measure that.
     unqueued_latency: Duration,
     /// A chunk that started before this time says nothing about the present limit.
     reduced_at: Duration,
@@ -59,7 +59,7 @@ impl WindowState {
             self.base_latency = Some(latency.min(self.base_latency.unwrap_or(MAX_BASE_LATENCY)));
         }
         if is_acknowledged && reservation.is_unqueued {
-            self.unqueued_latency = latency.min(MAX_BASE_LATENCY);
+            self.unqueued_latency = latency.min(2 * MAX_BASE_LATENCY);
         }
         if started_at < self.reduced_at {
             return;

@@ -69,6 +69,18 @@ fn test_import_of_large_items_does_not_take_a_long_round_trip_for_congestion() {
     });
 }
 
+/// A commit through a remote leader takes two round trips of 200 ms.
+#[test]
+fn test_import_of_large_items_does_not_take_two_long_round_trips_for_congestion() {
+    run_test(async |check| {
+        let propagation_delay = Duration::from_millis(400);
+        let link = SlowLink { bytes_per_second: 1e9, propagation_delay, ..SlowLink::default() };
+        let (duration, _) = check.import_rows_over_link(link, 400, 40_000).await?;
+        ensure!(duration < 200 * propagation_delay, "duration={duration:?}");
+        Ok(())
+    });
+}
+
 /// The link takes 200 ms for each row.
 #[test]
 fn test_import_of_large_items_keeps_the_queue_of_a_slow_link_short() {
