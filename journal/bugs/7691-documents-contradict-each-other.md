@@ -19,7 +19,7 @@ The fix of [bug 3](7003-timed-out-write-applies-after-a-read.md) had already mad
 
 **What remains.** These are faults of the product, so their promises stay as they are.
 
-- P18 promises an error for every skipped record, and the limits [501](7501-child-shard-expires-beside-its-parent.md) and [502](7502-copy-deletes-archived-records.md) break it in the cases that they still list.
+- P18 promises an error for every skipped record, and the limits [501](7501-child-shard-expires-beside-its-parent.md) and [502](7502-copy-deletes-archived-records.md) break it in the cases that they still list. Its row now names them.
 - The chart's Service serves nothing while no pod is ready, although some keys can have a quorum. No test shows that, since the chart has never run.
 - A consistent Query of a local index can fail for an unrelated group ([bug 663](7663-unavailable-group-delays-healthy-index-keys.md)).
 - Two reports can still be false: a degraded machine (bug 32), and an unconfirmed history after a very fast replacement of all disks ([bug 237](7237-rolling-replacement-of-disks.md)).

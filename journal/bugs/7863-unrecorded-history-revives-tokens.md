@@ -11,3 +11,5 @@
 **Cost.** For such a point an outage counts toward the age. That includes a rollback of all disks to a time before any backup, if a new backup starts before the restore.
 
 **Test.** `test_restore_of_one_table_loads_only_the_unexpired_tokens_of_an_unrecorded_history`.
+
+**Replaced.** A recovery also leaves an unlisted history, whose live tokens this fix omitted. Since [bug 905](7905-restore-omits-live-tokens.md), only archived seconds count as the age.

@@ -13,10 +13,15 @@ pub struct Location {
 }
 
 impl Location {
+    /// Returns whether `other` names the same directory, with or without a trailing slash.
+    pub fn has_same_url(&self, other: &Self) -> bool {
+        self.url.trim_end_matches('/') == other.url.trim_end_matches('/')
+    }
+
     /// Returns the location that replaces `previous`. It keeps the encryption of the same URL unless it names one, so that a
     /// change of the access key drops none.
     pub fn inherit_encryption(mut self, previous: Option<&Self>) -> Self {
-        let previous = previous.filter(|previous| previous.url == self.url);
+        let previous = previous.filter(|previous| previous.has_same_url(&self));
         let Some(access) = &mut self.s3_access else { return self };
         if access.encryption.take_if(|name| name == S3Access::BUCKET_ENCRYPTION).is_none()
             && (&access.encryption, &access.kms_key_id) == (&None, &None)
@@ -75,6 +80,7 @@ mod tests {
             ("s3://a", [None, Some("other")], [None, Some("other")]),
             ("s3://a", [Some("AES256"), None], [Some("AES256"), None]),
             ("s3://a", [Some(S3Access::BUCKET_ENCRYPTION), None], [None, None]),
+            ("s3://a/", [None, None], [None, Some("key")]),
             ("s3://b", [None, None], [None, None]),
         ] {
             let location = build_location(url, settings).inherit_encryption(Some(&previous));

@@ -137,13 +137,13 @@ async fn try_start_backup(host: &impl Host, destination: Location, retention_sec
         backup.load_settings(host).await?;
     }
     let epoch = fetch_table(host, BACKUP_TABLE_NAME).await?.filter(|table| !table.is_deleting).map(|table| table.id);
-    let previous = state.value.as_ref().filter(|backup| backup.destination.url == destination.url);
+    let previous = state.value.as_ref().filter(|backup| backup.destination.has_same_url(&destination));
     let destination = destination.inherit_encryption(previous.map(|backup| &backup.destination));
     let archive = host.open_archive(&destination)?;
     let retention_seconds =
         retention_seconds.or(previous.map(|backup| backup.retention_seconds)).unwrap_or(DEFAULT_RETENTION_SECONDS);
     if let Some(backup) = state.value.as_ref().filter(|backup| Some(backup.epoch) == epoch) {
-        if backup.destination.url != destination.url {
+        if !backup.destination.has_same_url(&destination) {
             let message = format!("a backup to {} is running; stop it first", backup.destination.url);
             return Err(BackupError::Permanent(message));
         }

@@ -5,7 +5,7 @@ mod base;
 mod cluster_key;
 pub(crate) mod commands;
 pub(crate) mod gaps;
-mod history;
+pub(crate) mod history;
 pub(crate) mod identities;
 pub(crate) mod lease_expiry;
 pub(crate) mod own_histories;

@@ -3,7 +3,6 @@
 //! The list is replicated like any item, so a rollback of the disks also undoes the entries that no longer hold.
 
 use crate::archiving::backup_state::Backup;
-use crate::archiving::history::format_cluster_name;
 use crate::cluster::state::{StoredState, load_state, open_state_table};
 use crate::{Host, Result};
 use coppicedb_protocol::Timestamp;
@@ -45,13 +44,5 @@ impl OwnHistories {
     /// Returns whether the one with `history_name` has archived `timestamp` or a later point.
     pub fn has_point(&self, history_name: &str, timestamp: Timestamp) -> bool {
         self.0.iter().any(|(name, last_timestamp)| name == history_name && timestamp <= *last_timestamp)
-    }
-
-    /// Returns whether `timestamp` is a point of an unlisted history of this cluster that precedes the listed ones. Release
-    /// 0.2.0 replaced a backup without recording it.
-    pub fn has_unlisted_point(&self, host: &impl Host, history_name: &str, timestamp: Timestamp) -> bool {
-        history_name.contains(&format_cluster_name(host))
-            && self.0.iter().all(|(name, _)| name != history_name)
-            && self.0.first().is_some_and(|(_, last_timestamp)| timestamp < *last_timestamp)
     }
 }

@@ -174,8 +174,10 @@ pub(crate) struct ChainLink {
     pub segments: Vec<Block>,
     base: Option<Base>,
     _log_bytes: u64,
-    /// Those of the header included.
     pub points: Vec<RestorePoint>,
+    /// See [`Header::unrestorable_points`].
+    #[serde(skip)]
+    pub unrestorable_points: Vec<RestorePoint>,
     /// See [`Header::ordered_seconds`].
     #[serde(skip)]
     pub ordered_timestamps: Vec<Timestamp>,
@@ -197,7 +199,7 @@ impl ChainLink {
         let header = header.unwrap_or_default();
         let ordered_points = link.points.iter().filter(|point| header.ordered_seconds.contains(&point.unix_seconds));
         link.ordered_timestamps = ordered_points.map(|point| point.timestamp).collect();
-        link.points.splice(..0, header.unrestorable_points);
+        link.unrestorable_points = header.unrestorable_points;
         Ok(link)
     }
 }

@@ -111,6 +111,9 @@ pub(crate) async fn plan_restore(
     let manifests = list_chosen_manifests(&archive, &choice).await?;
     let mut selection = Selection::find_point(&archive, &manifests, &choice).await?;
     selection.check_history(host, &archive, &manifests, &choice).await?;
+    if choice.time.is_none() && choice.history.is_none() {
+        selection.report_undone_history(host).await?;
+    }
     // A table of some hash keys would pass for the whole one.
     if table_suffix.is_empty() && !scope.hash_keys.is_empty() {
         return Err(BackupError::Permanent("--hash-key requires --table-suffix".into()));
@@ -171,9 +174,7 @@ pub(crate) async fn plan_export(
     let directory = format!("AWSDynamoDB/{:014}-{:08x}", host.read_wall_clock().as_millis(), host.generate_id() as u32);
     let scope = RestoreScope { tables: [table_name.into()].into(), ..RestoreScope::default() };
     selection.check_manifest_v1(&archive, &manifests, &scope, true).await?;
-    if let Some(backup) = backup.filter(|backup| {
-        choice.time.is_none() && backup.destination.url.trim_end_matches('/') == source.url.trim_end_matches('/')
-    }) {
+    if let Some(backup) = backup.filter(|backup| choice.time.is_none() && backup.destination.has_same_url(&source)) {
         selection.diagnostics.warnings.extend(explain_stale_export(&backup, selection.point, request_timestamp));
     }
     let is_ordered = selection.check_order(host, &archive, &manifests, &scope, &choice).await?;

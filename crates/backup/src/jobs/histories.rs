@@ -1,6 +1,8 @@
 //! Refuses a point that may be from a copy of the cluster. A *history* is the manifests of one backup name.
 
 use crate::archiving::backup_state::load_backup;
+use crate::archiving::history::format_cluster_name;
+use crate::archiving::own_histories::OwnHistories;
 use crate::format::manifest::Manifest;
 use crate::jobs::selection::{ManifestSeconds, Selection, TimeChoice, list_manifest_seconds};
 use crate::{Archive, BackupError, Host, Result, format_unix_time};
@@ -48,6 +50,24 @@ pub(crate) async fn list_chosen_manifests(archive: &impl Archive, choice: &TimeC
 }
 
 impl Selection {
+    /// Warns if the point has this cluster's id, but its state has not passed through it.
+    pub(crate) async fn report_undone_history(&mut self, host: &impl Host) -> Result<()> {
+        let id = parse_history_id(&self.manifest_name);
+        let Some(backup) = load_backup(host).await?.filter(|_| id.contains(&format_cluster_name(host))) else {
+            return Ok(());
+        };
+        // The coordinator saves the state after each manifest.
+        let is_current = backup.name == id && self.manifest.number <= backup.get_manifest_number() + 1;
+        if !is_current && !OwnHistories::load(host, &backup).await?.has_point(id, self.point.timestamp) {
+            self.diagnostics.warnings.push(format!(
+                "the latest time is in history={id}, which this cluster does not continue, so it can have writes that a \
+                 rollback has undone and lacks those since; for the cluster's present state, wait until `coppice backup \
+                 status` shows a later time"
+            ));
+        }
+        Ok(())
+    }
+
     /// Fails unless the point's history is confirmed by now, is named by `choice`, or is the one that this cluster writes.
     pub(crate) async fn check_history(
         &self,

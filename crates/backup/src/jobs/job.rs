@@ -27,7 +27,7 @@ use crate::jobs::task::JobTask;
 use crate::jobs::task_memory::fetch_task_bytes;
 use crate::{BackupError, Host, JobStatus, Location, Result};
 use coppicedb_model::TableId;
-use coppicedb_protocol::TOKEN_LIFETIME;
+use coppicedb_protocol::{INDEX_WARM_THROUGHPUT_FORMAT_VERSION, TOKEN_LIFETIME};
 use futures_util::future::{Either, OptionFuture, select};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
@@ -187,8 +187,11 @@ impl JobKind {
                     let key_schema = table.key_schema.clone();
                     let mut settings = table.settings.clone();
                     settings.time_to_live_attribute.take_if(|_| unexpiring_table_ids.contains(&table.id));
-                    // This cluster's format version may not have them. The job spreads each index as it does the table.
-                    settings.index_warm_rates.clear();
+                    if !scope.hash_keys.is_empty()
+                        || !host.is_format_version_active(INDEX_WARM_THROUGHPUT_FORMAT_VERSION)
+                    {
+                        settings.index_warm_rates.clear();
+                    }
                     // A table of some hash keys is temporary and small.
                     if !scope.hash_keys.is_empty() {
                         (settings.is_deletion_protected, settings.warm_throughput) = (false, None);

@@ -3,10 +3,13 @@
 //!
 //! Invariant: a token's age counts from a point that follows its record in real time. During a partition, a group's clock
 //! can be behind the points, so only an exchange of clocks shows that.
+//!
+//! Invariant: a token ages only by time that the archive proves to be served, never by a wall clock. A token that is loaded
+//! too long refuses its reuse, but one that is omitted lets a transaction apply twice.
 
 use crate::archiving::backup_state::{Backup, load_backup};
+use crate::archiving::history::format_cluster_name;
 use crate::archiving::own_histories::OwnHistories;
-use crate::archiving::rounds::mark_log;
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
 use crate::cluster::fanout::stagger_call;
 use crate::cluster::requests::{call_group, create_response_error, list_data_groups};
@@ -34,6 +37,9 @@ const MAX_RESERVE_TOKEN_COUNT: usize = 20_000;
 const POINT_INTERVAL: Duration = Duration::from_secs(1);
 /// A token that a point has can be logged and renewed up to its manifest, so its age counts from this much later.
 const MAX_TOKEN_RECORD_DELAY: Duration = Duration::from_secs(30);
+/// The age that the points of one manifest add at most. A manifest proves that every group has answered its round, but it
+/// also has the points of the seconds before that round in which a group had no leader.
+const MAX_MANIFEST_AGE: Duration = Duration::from_secs(10);
 
 /// Decodes and checks the tokens of an operator's request, which are in hexadecimal.
 pub(crate) fn decode_tokens(encoded_tokens: &str) -> Result<Vec<ArchivedToken>> {
@@ -85,10 +91,11 @@ fn measure_point_distance(earlier: RestorePoint, later: RestorePoint) -> Duratio
 struct PointAges(Vec<(RestorePoint, Duration)>);
 
 impl PointAges {
-    /// Adds those of the ascending `points` that precede the known ones. Returns a sequence below which every token has
-    /// expired.
-    fn add_earlier_points(&mut self, points: &[RestorePoint]) -> Timestamp {
+    /// Adds those of the ascending `points` that precede the known ones, and with them up to `max_added_age`. Returns a
+    /// sequence below which every token has expired.
+    fn add_earlier_points(&mut self, points: &[RestorePoint], max_added_age: Duration) -> Timestamp {
         let mut points = points.iter().rev();
+        let max_age = self.0.last().expect("the list starts with the restored point").1 + max_added_age;
         loop {
             let &(later, age) = self.0.last().expect("the list starts with the restored point");
             if age >= TOKEN_LIFETIME {
@@ -97,7 +104,7 @@ impl PointAges {
             let Some(&point) = points.find(|point| point.timestamp < later.timestamp) else {
                 return Timestamp::default();
             };
-            self.0.push((point, age + measure_point_distance(point, later)));
+            self.0.push((point, max_age.min(age + measure_point_distance(point, later))));
         }
     }
 
@@ -148,93 +155,65 @@ impl RestoreTokensTask {
     }
 }
 
-/// Returns the data groups that have ever been recovered from one replica.
-async fn list_recovered_groups(host: &impl Host) -> Result<Vec<GroupId>> {
-    let read_recovery = async |group_id| {
+/// Returns whether any of `group_ids` has ever been recovered from one replica.
+async fn has_recovered_group(host: &impl Host, group_ids: &[GroupId]) -> Result<bool> {
+    let is_recovered = async |group_id| {
         let request = GroupRequest::Command(GroupCommand::ReadRecovery);
         let Some(GroupResponse::Internal(payload)) = call_group(host, Some(group_id), request).await? else {
             return Err(create_response_error());
         };
         let progress: RecoveryProgress = decode(&payload).map_err(|_| create_response_error())?;
-        Ok((progress != RecoveryProgress::Absent).then_some(group_id))
+        Ok(progress != RecoveryProgress::Absent)
     };
-    let group_ids = list_data_groups(&host.get_map()).into_iter().enumerate();
-    let results = try_join_all(group_ids.map(|(index, id)| stagger_call(host, index, read_recovery(id)))).await?;
-    Ok(results.into_iter().flatten().collect())
+    let calls = group_ids.iter().enumerate().map(|(index, &id)| stagger_call(host, index, is_recovered(id)));
+    Ok(try_join_all(calls).await?.contains(&true))
 }
 
 impl ArchivedPoint {
-    /// Returns the age that the tokens of the point have gained in this cluster, or [`TOKEN_LIFETIME`] if it still has all
-    /// unexpired ones. To load an expired one would refuse another table's transaction that reuses it.
+    /// Returns the age that the tokens of the point are proven to have gained in this cluster, or [`TOKEN_LIFETIME`] if it
+    /// still has all unexpired ones. To load an expired one would refuse another table's transaction that reuses it.
     pub(crate) async fn measure_token_age(&self, host: &impl Host) -> Result<Duration> {
-        let Some(backup) = load_backup(host).await? else { return Ok(Duration::ZERO) };
-        let histories = OwnHistories::load(host, &backup).await?;
-        let history_name = parse_history_id(&self.manifest_name);
-        if histories.has_unlisted_point(host, history_name, self.point.timestamp) {
-            // Nothing shows whether the cluster has kept the tokens, or whether it served while no backup ran.
-            let unix_seconds = host.fetch_agreed_unix_seconds().await.unwrap_or_default();
-            let age = Duration::from_secs(unix_seconds.saturating_sub(self.point.unix_seconds));
-            return Ok(age.saturating_sub(MAX_TOKEN_RECORD_DELAY));
-        }
-        if !histories.has_point(history_name, self.point.timestamp) {
-            return Ok(Duration::ZERO);
-        }
+        let is_own_point = parse_history_id(&self.manifest_name).contains(&format_cluster_name(host));
+        let Some(backup) = load_backup(host).await?.filter(|_| is_own_point) else { return Ok(Duration::ZERO) };
         if self.has_cluster_kept_tokens(host, &backup).await? {
             return Ok(TOKEN_LIFETIME);
         }
-        Ok(self.measure_later_time(host, &backup, &histories).await?.saturating_sub(MAX_TOKEN_RECORD_DELAY))
+        Ok(self.measure_later_time(host).await?.saturating_sub(MAX_TOKEN_RECORD_DELAY))
     }
 
-    /// Returns whether no group can have been recovered since the point, which is one of this cluster.
+    /// Returns whether the cluster's state has passed through the point, and no group can have been recovered since.
     async fn has_cluster_kept_tokens(&self, host: &impl Host, backup: &Backup) -> Result<bool> {
-        for group_id in list_recovered_groups(host).await? {
-            // A recovery has no time, but it leaves a gap in the log of a running backup.
-            let manifest = Manifest::read_object(&host.open_archive(&self.source)?, &self.manifest_name).await?;
-            let position = manifest.positions.get(&group_id);
-            let Some(position) = position.filter(|position| position.epoch == backup.epoch) else { return Ok(false) };
-            if !backup.is_running(&host.get_map())
-                || mark_log(host, backup.epoch, group_id, None).await?.end.gap_count != position.gap_count
-            {
-                return Ok(false);
-            }
+        let histories = OwnHistories::load(host, backup).await?;
+        if !histories.has_point(parse_history_id(&self.manifest_name), self.point.timestamp) {
+            return Ok(false);
         }
-        Ok(true)
+        let manifest = Manifest::read_object(&host.open_archive(&self.source)?, &self.manifest_name).await?;
+        let group_ids = list_data_groups(&host.get_map());
+        // A recovery has no time, and a retired group no longer reports its own.
+        Ok(manifest.positions.keys().all(|id| group_ids.contains(id)) && !has_recovered_group(host, &group_ids).await?)
     }
 
-    /// Returns for how long the cluster has served since the point. It stops counting once every token has expired.
-    async fn measure_later_time(
-        &self,
-        host: &impl Host,
-        backup: &Backup,
-        histories: &OwnHistories,
-    ) -> Result<Duration> {
+    /// Returns the time that the source's later points prove to be served. It stops counting once every token has expired.
+    async fn measure_later_time(&self, host: &impl Host) -> Result<Duration> {
         let archive = host.open_archive(&self.source)?;
         let (mut age, mut latest_point) = (Duration::ZERO, self.point);
         for name in list_manifest_seconds(&archive).await?.split_off(&self.manifest_name).into_keys() {
-            let history_name = parse_history_id(&name);
-            if !histories.has_point(history_name, latest_point.timestamp) {
-                continue;
-            }
             let manifest = match Manifest::read_object(&archive, &name).await {
                 // A damaged manifest is not one that the restore needs, and only adds no age.
                 Err(BackupError::Permanent(_)) => continue,
                 result => result?,
             };
+            let max_age = age + MAX_MANIFEST_AGE;
             for point in manifest.points {
-                if point.timestamp > latest_point.timestamp && histories.has_point(history_name, point.timestamp) {
-                    age += measure_point_distance(std::mem::replace(&mut latest_point, point), point);
+                if point.timestamp > latest_point.timestamp {
+                    age = max_age.min(age + measure_point_distance(std::mem::replace(&mut latest_point, point), point));
                 }
             }
             if age >= TOKEN_LIFETIME + MAX_TOKEN_RECORD_DELAY {
-                return Ok(age);
+                break;
             }
         }
-        if backup.is_running(&host.get_map()) && backup.destination.url == self.source.url {
-            return Ok(age);
-        }
-        // The source does not show the outages since its last point, so they count too.
-        let unix_seconds = host.fetch_agreed_unix_seconds().await.unwrap_or_default();
-        Ok(age + Duration::from_secs(unix_seconds.saturating_sub(latest_point.unix_seconds)))
+        Ok(age)
     }
 
     /// Loads the tokens that were unexpired `age` after this point.
@@ -261,7 +240,9 @@ impl ArchivedPoint {
                 (segment.clone(), if is_scanned { Timestamp::default() } else { log_bound })
             }));
             ordered_timestamps.extend(&manifest.ordered_timestamps);
-            ages.add_earlier_points(&manifest.points)
+            ages.add_earlier_points(&manifest.points, MAX_MANIFEST_AGE);
+            // These are the points of all rounds of a scan.
+            ages.add_earlier_points(&manifest.unrestorable_points, TOKEN_LIFETIME)
         };
         read_manifest_chain(host, &host.open_archive(&self.source)?, &self.manifest_name, None, find_min_sequence)
             .await?;

@@ -212,7 +212,7 @@ impl Controller {
                 return Err("the local retention must be at least 1 second".into());
             }
             (StreamArchiveChange::Set { location, local_retention_seconds, owner }, Some(archive))
-                if archive.location.url == location.url =>
+                if archive.location.has_same_url(&location) =>
             {
                 archive.location = location;
                 archive.add_owner(owner);

@@ -118,7 +118,7 @@ pub async fn set_stream_archive(
                 _ => format_marker(backend),
             };
             backend.put_object(&location, &marker_name, marker).await.map_err(AdminError::Refused)?;
-            let archive = map.feeds.archive.as_ref().filter(|archive| archive.location.url == location.url);
+            let archive = map.feeds.archive.as_ref().filter(|archive| archive.location.has_same_url(&location));
             let existing_owner =
                 archive.filter(|_| !request.take_over).and_then(|archive| archive.owners.last().copied());
             let owner = existing_owner.unwrap_or_else(|| backend.get_instance_id());

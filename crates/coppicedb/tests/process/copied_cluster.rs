@@ -289,6 +289,21 @@ fn test_copy_deletes_no_object_of_the_stream_archive_until_it_is_confirmed() {
 }
 
 #[test]
+fn test_trailing_slash_names_the_same_stream_archive() {
+    let sandbox = Sandbox::new();
+    let format_command = |command: &str| format!("{command} --endpoint {}", sandbox.get_url(0));
+    let change = format!("admin set-stream-archive --destination file://{}", sandbox.get_path("archive").display());
+    let _node = sandbox.spawn_node(0, &format!("--join {}", format_address(&sandbox, 0)));
+    wait_until("the node listens", || send_get(&sandbox.get_url(0), "/health").is_some());
+    sandbox.expect_success(&format_command("init"));
+    sandbox.expect_success(&format_command(&change));
+    let mut definition = build_table_definition("items");
+    definition["StreamSpecification"] = json!({"StreamEnabled": true, "StreamViewType": "NEW_IMAGE"});
+    create_client(&sandbox, 0).call_operation("CreateTable", &definition).unwrap();
+    sandbox.expect_success(&format_command(&format!("{change}/")));
+}
+
+#[test]
 fn test_stream_archive_is_removed_before_the_objects_of_deleted_streams_only_with_a_flag() {
     let sandbox = Sandbox::new();
     let format_command = |command: &str| format!("{command} --endpoint {}", sandbox.get_url(0));

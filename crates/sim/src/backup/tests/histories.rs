@@ -58,6 +58,56 @@ fn test_latest_time_after_a_rollback_has_the_new_history() {
 }
 
 #[test]
+fn test_restore_of_the_latest_time_warns_until_the_history_after_a_rollback_is_restorable() {
+    run_test(async |check| {
+        let mut images = Vec::new();
+        let copy_disks = || images.extend(check.simulation.get_world().machines.iter().map(|m| m.disk.create_image()));
+        check.restart_cluster(copy_disks).await;
+        check.put_item(1).await?;
+        check.sleep_seconds(30).await;
+        let abandoned_time = check.wait_until_archived().await?.latest_restorable_time;
+        let check_warning = async |time, table_suffix: &str, expected_count: usize| {
+            let choice = TimeChoice { time, allow_unordered: true, ..TimeChoice::default() };
+            let warnings = check.restore_choice(choice, table_suffix).await?.diagnostics.warnings;
+            let count = warnings.iter().filter(|warning| warning.contains("rollback has undone")).count();
+            ensure!(count == expected_count, "table_suffix={table_suffix} has warnings={warnings:?}");
+            Ok(())
+        };
+        check_warning(None, "-before", 0).await?;
+        let roll_back = || {
+            let world = check.simulation.get_world();
+            world.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+            check.refuse_manifests();
+        };
+        check.restart_cluster(roll_back).await;
+        check_warning(None, "-old-chain", 1).await?;
+        check.sleep_seconds(60).await;
+        check_warning(None, "-new-chain", 1).await?;
+        check_warning(abandoned_time, "-chosen", 0).await?;
+        check.end_interception();
+        check.wait_until_archived().await?;
+        check_warning(None, "-after", 0).await
+    });
+}
+
+#[test]
+fn test_trailing_slash_names_the_same_destination() {
+    run_test(async |check| {
+        let mut destination = build_location();
+        destination.url.push('/');
+        for _ in 0..2 {
+            let request = Request::BackupStart { destination: destination.clone(), retention_seconds: None };
+            check.execute_request(request).await?;
+            let retention_seconds = check.wait_until_archived().await?.retention_seconds;
+            ensure!(retention_seconds == Some(LONG_RETENTION_SECONDS), "retention_seconds={retention_seconds:?}");
+            check.start_backup(LONG_RETENTION_SECONDS).await?;
+            check.execute_request(Request::BackupStop).await?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn test_backup_pauses_while_another_cluster_extends_it() {
     for is_restarted in [false, true] {
         run_test(async move |check| {
@@ -362,5 +412,35 @@ fn test_confirmation_after_a_key_rotation_covers_the_earlier_seconds_and_a_power
         check.forget_backup().await?;
         check.check_restored_items(Some(time), &[1, 2]).await?;
         check.check_restored_items(None, &[1, 2, 3]).await.map(drop)
+    });
+}
+
+/// Each coordinator waits for the standbys' points of the first outage, and is replaced before it stores its own.
+#[test]
+#[should_panic(expected = "are in gaps")]
+fn test_seconds_of_rolling_restarts_between_two_outages_are_restorable() {
+    run_test(async |check| {
+        let stop_process = |index| check.simulation.get_world().stop_process(index, Termination::Crash);
+        let start_process = |index| check.simulation.get_world().start_process(index);
+        let interrupt_cluster = async || {
+            (0..MACHINE_COUNT).for_each(stop_process);
+            check.sleep_seconds(3).await;
+            (0..MACHINE_COUNT).for_each(start_process);
+            check.simulation.wait_until_replicated(None).await;
+        };
+        interrupt_cluster().await;
+        let mut served_seconds = Vec::new();
+        for index in (0..MACHINE_COUNT).cycle().take(12) {
+            stop_process(index);
+            start_process(index);
+            check.sleep_seconds(1).await;
+            check.put_item(1).await?;
+            served_seconds.push(check.host.get_true_unix_seconds());
+        }
+        interrupt_cluster().await;
+        let gaps = check.wait_until_archived().await?.gaps;
+        served_seconds.retain(|second| gaps.iter().any(|gap| (gap.start..=gap.end).contains(second)));
+        ensure!(served_seconds.len() <= 5, "served_seconds={served_seconds:?} are in gaps={gaps:?}");
+        Ok(())
     });
 }

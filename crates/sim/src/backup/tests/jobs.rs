@@ -763,3 +763,27 @@ fn test_restore_outlasts_two_minutes_in_which_its_source_refuses_requests() {
         check.check_items(&format!("{TABLE_NAME}-copy"), &[1]).await
     });
 }
+
+#[test]
+fn test_restored_index_has_its_own_warm_throughput() {
+    use coppicedb_model::{IndexProjection, IndexSchema, KeyAttribute, KeyType};
+    run_test(async |check| {
+        let hash_attributes = vec![KeyAttribute { name: "revision".into(), key_type: KeyType::Number }];
+        let schema = IndexSchema { hash_attributes, sort_attributes: Vec::new(), projection: IndexProjection::All };
+        let name = String::from("by_revision");
+        let index = coppicedb_protocol::IndexRecord::new(name.clone(), schema, false);
+        check.change_table(TableChange::CreateIndex(index)).await?;
+        let (read_rate, write_rate) = (Some(50_000), Some(20_000));
+        check.change_table(TableChange::SetIndexWarmThroughput { name: name.clone(), read_rate, write_rate }).await?;
+        check.sleep_seconds(10).await;
+        check.wait_until_archived().await?;
+        // Nothing maintains indexes here, so the table keeps its hidden name.
+        check.start_restore(None, "-copy").await?;
+        check.sleep_seconds(10).await;
+        let map = check.simulation.get_map().context("a node is down")?;
+        let table = map.tables.values().find(|table| table.get_job_id().is_some()).context("the job has no table")?;
+        let rates = table.settings.index_warm_rates.clone();
+        ensure!(rates == [(name, (50_000, 20_000))].into(), "index_warm_rates={rates:?}");
+        Ok(())
+    });
+}

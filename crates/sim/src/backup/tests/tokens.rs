@@ -193,9 +193,13 @@ impl BackupCheck {
         Ok(())
     }
 
-    /// Makes the destination fail once a restore of one trade has reserved its names.
+    /// Makes the destination fail once a restore of one trade has reserved its names, and has stored that.
     async fn start_restore_without_tokens(&self) -> Result<()> {
         self.start_restore_until_reserved().await?;
+        let is_loading = |response| matches!(response, Response::Job(job) if job.phase == "loading the tokens");
+        while !is_loading(self.execute_request(Request::JobStatus).await?) {
+            self.simulation.sleep_for(POLL_INTERVAL).await;
+        }
         self.start_outage();
         self.restart_cluster(|| ()).await;
         Ok(())
@@ -277,11 +281,23 @@ fn test_table_whose_restore_waits_for_its_tokens_can_be_deleted() {
 
 #[test]
 fn test_token_of_a_group_whose_clock_lagged_keeps_its_lifetime() {
+    check_tokens_around_a_partition(120);
+}
+
+/// The archive does not show whether the token's group had a leader while the coordinator was cut off from it.
+#[test]
+#[should_panic(expected = "has keys=[1, 2], expected=[1, 2, 11]")]
+fn test_partition_does_not_extend_the_lifetime_of_an_earlier_token() {
+    check_tokens_around_a_partition(0);
+}
+
+/// Requires a token from the end of a partition to keep its lifetime. One from before it must have expired
+/// `reuse_delay_seconds` after that check.
+fn check_tokens_around_a_partition(reuse_delay_seconds: u64) {
     run_test_with_profile(
         TEST_TIMEOUT + 3 * TOKEN_LIFETIME,
         |profile| profile.machine_count = 9,
-        async |check| {
-            // An exchange of clocks follows the first token, so the partition does not extend its lifetime.
+        async move |check| {
             check.send_trade(1, 1).await?;
             check.pass_second().await;
             let table_id = check.get_table_id(TABLE_NAME).await?;
@@ -310,9 +326,9 @@ fn test_token_of_a_group_whose_clock_lagged_keeps_its_lifetime() {
             check.start_restore(Some(time), "").await?;
             check.wait_for_job().await?;
             check.sleep_seconds(remaining_lifetime.as_secs() - 10).await;
-            for token in 1..=2 {
-                check.send_trade(token, 10 + u64::from(token)).await?;
-            }
+            check.send_trade(2, 12).await?;
+            check.sleep_seconds(reuse_delay_seconds).await;
+            check.send_trade(1, 11).await?;
             check.check_items(TABLE_NAME, &[1, 2, 11]).await
         },
     );
@@ -452,6 +468,13 @@ impl BackupCheck {
         Ok(traded_at)
     }
 
+    async fn stop_cluster_for(&self, seconds: u64) {
+        (0..MACHINE_COUNT).for_each(|index| self.simulation.get_world().stop_process(index, Termination::Crash));
+        self.sleep_seconds(seconds).await;
+        (0..MACHINE_COUNT).for_each(|index| self.simulation.get_world().start_process(index));
+        self.sleep_seconds(10).await;
+    }
+
     async fn restore_one_table(&self, unix_seconds: u64) -> Result<()> {
         let mut request = super::partial_restores::build_partial_restore(&[TABLE_NAME], &[], "");
         if let Request::Restore { time, .. } = &mut request {
@@ -494,24 +517,88 @@ fn test_restore_of_one_table_revives_no_token_from_after_a_recovery() {
     });
 }
 
+fn check_token_from_before_a_recovery_stays_expired(stops_backup: bool) {
+    run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async move |check| {
+        check.send_trade(2, 2).await?;
+        let traded_at = check.pass_second().await;
+        check.wait_until_archived().await?;
+        check.lose_archived_trade().await?;
+        if stops_backup {
+            check.execute_request(Request::BackupStop).await?;
+        }
+        check.delete_table(TABLE_NAME).await?;
+        check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+        check.restore_one_table(traded_at).await?;
+        check.send_trade(2, 12).await?;
+        check.check_items(TABLE_NAME, &[2, 12]).await
+    });
+}
+
 #[test]
 fn test_restore_of_one_table_revives_no_token_from_before_a_recovery() {
-    for stops_backup in [false, true] {
-        run_long_test(TEST_TIMEOUT + 2 * TOKEN_LIFETIME, async move |check| {
-            check.send_trade(2, 2).await?;
-            let traded_at = check.pass_second().await;
-            check.wait_until_archived().await?;
-            check.lose_archived_trade().await?;
-            if stops_backup {
+    check_token_from_before_a_recovery_stays_expired(false);
+}
+
+/// Nothing distinguishes the time after the stop from an outage, so the token is loaded.
+#[test]
+#[should_panic(expected = "has keys=[2], expected=[2, 12]")]
+fn test_restore_of_one_table_revives_no_token_that_expired_while_the_backup_was_stopped() {
+    check_token_from_before_a_recovery_stays_expired(true);
+}
+
+#[test]
+fn test_lost_token_outlasts_an_outage_if_its_history_has_ended() {
+    for is_history_recorded in [false, true] {
+        run_long_test(TEST_TIMEOUT + 3 * TOKEN_LIFETIME, async move |check| {
+            let traded_at = check.lose_archived_trade_in_outage(2 * TOKEN_LIFETIME.as_secs()).await?;
+            if is_history_recorded {
                 check.execute_request(Request::BackupStop).await?;
+                check.stop_cluster_for(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+            } else {
+                check.forget_backup().await?;
+                check.start_backup(LONG_RETENTION_SECONDS).await?;
+                check.wait_until_archived().await?;
             }
             check.delete_table(TABLE_NAME).await?;
-            check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
             check.restore_one_table(traded_at).await?;
-            check.send_trade(2, 12).await?;
-            check.check_items(TABLE_NAME, &[2, 12]).await
+            check.send_trade(1, 11).await?;
+            check.check_items(TABLE_NAME, &[1]).await
         });
     }
+}
+
+/// The other groups serve, so the seconds of that outage get points.
+#[test]
+fn test_restored_token_outlasts_an_outage_of_only_its_group() {
+    run_test_with_profile(
+        TEST_TIMEOUT + 4 * TOKEN_LIFETIME,
+        |profile| profile.machine_count = 5,
+        async |check| {
+            let map = check.simulation.get_map().context("a node is down")?;
+            let mut node_ids = map.groups[&map.tables[&TableId::LEDGER].root_group_id].members.clone();
+            node_ids.sort_by_key(|id| map.groups[&GroupId::CONTROLLER].members.contains(id));
+            ensure!(!map.groups[&GroupId::CONTROLLER].members.contains(&node_ids[0]), "the groups have equal members");
+            let machines = node_ids[..2].iter().filter_map(|&id| check.simulation.get_world().find_machine(id));
+            let machines = Vec::from_iter(machines);
+            for token in 1..=2 {
+                check.send_trade(token, token.into()).await?;
+            }
+            check.wait_until_archived().await?;
+            machines.iter().for_each(|&index| check.simulation.get_world().stop_process(index, Termination::Crash));
+            check.sleep_seconds(TOKEN_LIFETIME.as_secs() * 9 / 8).await;
+            machines.iter().for_each(|&index| check.simulation.get_world().start_process(index));
+            check.sleep_seconds(30).await;
+            check.wait_until_archived().await?;
+            // The cluster itself still has the tokens.
+            check.send_trade(2, 12).await?;
+            check.check_items(TABLE_NAME, &[1, 2]).await?;
+            check.make_cluster_forget_trades().await?;
+            check.start_restore(None, "").await?;
+            check.wait_for_job().await?;
+            check.send_trade(1, 11).await?;
+            check.check_items(TABLE_NAME, &[1, 2]).await
+        },
+    );
 }
 
 #[test]
