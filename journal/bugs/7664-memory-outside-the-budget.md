@@ -27,6 +27,12 @@ An independent test of these fixes found three more.
   (`test_fetches_complete_the_page_and_exceed_it_by_at_most_one_item`; the reservation has no test). A page of more than three fetched items takes one more round trip.
 - The first version reported a refused block as a failure of the archive. It is now a `ThrottlingException`.
 
+The independent test of clients and streams then found that the fix for local indexes had caused [bug 900](7900-local-index-fetches-after-large-items.md), and was incomplete. It sampled only the first item, so three small items before large ones
+gave no reservation and 32 fetches at once, and 64 clients again got less than a page a second. The sample now continues while the page seems to stay below 256 KB, and a page that it shows to be larger waits for capacity.
+A step fetches at most three items for each earlier one, and an item that does not fit the page is dropped when it arrives, instead of refusing the request. The second pass knows the sampled sizes, so it fetches no such item again.
+The tests are `test_concurrent_pages_wait_for_memory_wherever_their_large_items_start`, which failed before, and `test_pages_of_mixed_sizes_are_full_and_return_each_item_once`.
+A page of more than 12 fetched items takes at most one more round trip. After many small items, one step can still transfer 32 large ones, because the gateway learns an item's size only by reading it.
+
 ## Small nodes under write pressure
 
 **Cause.** This was not live data. With every free page returned at once, three kinds of load peaked at 160 to 202 MiB, against 226 to 267. A node keeps free memory until it nears its limit, and one size class cannot use that of another.

@@ -5,6 +5,7 @@
 use super::call::Call;
 use super::page::{MAX_PAGE_BYTES, PageBounds};
 use crate::Backend;
+use crate::connection::Reservation;
 use crate::error::{ApiError, ApiResult, ErrorKind};
 use crate::large_requests::{LARGE_STEP_BYTES, ReadSample};
 use crate::table_cache::Table;
@@ -13,7 +14,8 @@ use coppicedb_model::{Condition, Direction, IndexProjection, Item, Key, KeyRange
 use coppicedb_protocol::{ClientRequest, ClientResult, FeedValue, GroupError, IndexRecord, Page, REQUEST_TIMEOUT};
 use futures_util::future::try_join_all;
 use smallvec::smallvec;
-use std::{cell::Cell, time::Duration};
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 use tokio::time::Instant;
 
 const SNAPSHOT_HEADER: &str = "x-coppice-snapshot";
@@ -22,6 +24,11 @@ const SNAPSHOT_MARGIN: Duration = Duration::from_secs(1);
 /// The entries of a page whose items are read from the table.
 const MAX_FETCHED_ITEM_COUNT: usize = 2_000;
 const FETCH_CONCURRENCY: usize = 32;
+/// A step fetches at most this many items for each earlier one, because a few small items say little about the next.
+const FETCH_GROWTH_FACTOR: usize = 3;
+/// A page that has items ends this long before the deadline, if its fetches have taken [`MIN_FETCH_WORK`].
+const FETCH_MARGIN: Duration = Duration::from_secs(2);
+const MIN_FETCH_WORK: Duration = Duration::from_secs(1);
 /// A full page, and the item that completes it.
 const MAX_FETCHED_BYTES: usize = MAX_PAGE_BYTES as usize + MAX_ITEM_BYTES;
 
@@ -222,44 +229,125 @@ impl<B: Backend> Call<'_, B> {
 
     /// Replaces the entries by their items, up to the size of a page. It omits an entry that its item no longer gives.
     async fn fetch_items(&self, read: &IndexRead<'_>, entries: IndexPage) -> ApiResult<IndexPage> {
-        let fetch_item = async |entry: &Item| {
-            let item = self.read_keys(smallvec![read.table.build_item_key(entry)?]).await?.pop().flatten();
-            let item = item.filter(|item| read.index.schema.has_same_key(entry, item));
-            let reservation = self.server.reserve_item(item.as_ref().map_or(0, Item::get_size_bytes))?;
-            Ok::<_, ApiError>((item, reservation))
-        };
-        let Some(first_entry) = entries.page.items.first() else { return Ok(entries) };
-        // The size of the largest item so far.
-        let item_bytes = Cell::new(None);
+        let entry_count = entries.page.items.len();
+        if entry_count == 0 {
+            return Ok(entries);
+        }
+        let sizes = RefCell::new(ItemSizes::default());
         let read_sample = async || {
-            let size_bytes = fetch_item(first_entry).await?.0.as_ref().map_or(0, Item::get_size_bytes);
-            item_bytes.set(Some(size_bytes));
-            Ok(match (size_bytes * entries.page.items.len()).min(MAX_FETCHED_BYTES) {
-                ..LARGE_STEP_BYTES => ReadSample::Small,
-                size_bytes => ReadSample::Large { size_bytes },
+            let page = self.fetch_page(read, &entries, &sizes, true).await?;
+            Ok(match sizes.borrow().estimate_total_bytes(entry_count) {
+                ..LARGE_STEP_BYTES => ReadSample::Complete(page),
+                size_bytes => ReadSample::Large { size_bytes: size_bytes.min(MAX_FETCHED_BYTES) },
             })
         };
-        let read_items = async || {
-            let mut page = Page { items: Vec::new(), is_limit_reached: entries.page.is_limit_reached };
-            let (mut unread_entries, mut size_bytes) = (&entries.page.items[..], 0);
-            while !unread_entries.is_empty() {
-                let _reservation = self.server.reserve_item(entries.entry_bytes + size_bytes)?;
-                let count = count_next_fetches(size_bytes, item_bytes.get()).min(unread_entries.len());
-                let chunk = unread_entries.split_off(..count).expect("count is at most the length");
-                for item in try_join_all(chunk.iter().map(fetch_item)).await?.into_iter().filter_map(|(item, _)| item) {
-                    item_bytes.set(item_bytes.get().max(Some(item.get_size_bytes())));
-                    size_bytes += item.get_size_bytes();
-                    page.items.push(item);
-                    if size_bytes >= MAX_PAGE_BYTES as usize {
-                        return Ok(Page { is_limit_reached: true, ..page });
-                    }
-                }
-            }
-            Ok(page)
-        };
-        let max_size_bytes = (entries.page.items.len() * MAX_ITEM_BYTES).min(MAX_FETCHED_BYTES);
+        let read_items = || self.fetch_page(read, &entries, &sizes, false);
+        let max_size_bytes = (entry_count * MAX_ITEM_BYTES).min(MAX_FETCHED_BYTES);
         let page = self.server.run_multi_item_read(max_size_bytes, read_sample, read_items).await?;
         Ok(IndexPage { page, ..entries })
+    }
+
+    /// Fetches the items of `entries` in concurrent steps, and adds their sizes to `sizes`. If `is_sample`, it keeps less
+    /// than [`LARGE_STEP_BYTES`], and ends once `sizes` indicates that the page is larger.
+    async fn fetch_page(
+        &self,
+        read: &IndexRead<'_>,
+        entries: &IndexPage,
+        sizes: &RefCell<ItemSizes>,
+        is_sample: bool,
+    ) -> ApiResult<Page> {
+        let max_bytes = if is_sample { LARGE_STEP_BYTES - 1 } else { MAX_FETCHED_BYTES };
+        let entry_count = entries.page.items.len();
+        let (mut items, mut next_index, mut page_bytes) = (Vec::new(), 0, 0);
+        // The longest step can have waited for an unavailable group, which must not shorten a page.
+        let (mut work_duration, mut longest_step) = (Duration::ZERO, Duration::ZERO);
+        while next_index < entry_count {
+            let is_large_sample = is_sample && sizes.borrow().estimate_total_bytes(entry_count) >= LARGE_STEP_BYTES;
+            let started_at = Instant::now();
+            let is_late = started_at + FETCH_MARGIN >= self.get_read_deadline() && work_duration >= MIN_FETCH_WORK;
+            if is_large_sample || (is_late && !items.is_empty()) {
+                return Ok(Page { items, is_limit_reached: true });
+            }
+            let _reservation = self.server.reserve_item(entries.entry_bytes + page_bytes)?;
+            let count = sizes.borrow().count_fetches(next_index, page_bytes, max_bytes).min(entry_count - next_index);
+            let free_bytes = Cell::new(max_bytes - page_bytes);
+            let step_entries = &entries.page.items[next_index..next_index + count];
+            let fetches =
+                try_join_all(step_entries.iter().map(|entry| self.fetch_item(read, entry, &free_bytes))).await?;
+            sizes.borrow_mut().record_step(next_index, fetches.iter().map(|fetch| fetch.size_bytes));
+            work_duration += started_at.elapsed().min(longest_step);
+            longest_step = started_at.elapsed().max(longest_step);
+            // The next step starts at the first item that was dropped.
+            for fetch in fetches.into_iter().take_while(|fetch| fetch.reservation.is_some()) {
+                (next_index, page_bytes) = (next_index + 1, page_bytes + fetch.size_bytes);
+                items.extend(fetch.item);
+                if page_bytes >= MAX_PAGE_BYTES as usize {
+                    return Ok(Page { items, is_limit_reached: true });
+                }
+            }
+        }
+        Ok(Page { items, is_limit_reached: entries.page.is_limit_reached })
+    }
+
+    /// Subtracts the size of the item of `entry` from `free_bytes`, or else drops that item at once.
+    async fn fetch_item(
+        &self,
+        read: &IndexRead<'_>,
+        entry: &Item,
+        free_bytes: &Cell<usize>,
+    ) -> ApiResult<FetchedItem<'_>> {
+        let item = self.read_keys(smallvec![read.table.build_item_key(entry)?]).await?.pop().flatten();
+        let item = item.filter(|item| read.index.schema.has_same_key(entry, item));
+        let size_bytes = item.as_ref().map_or(0, Item::get_size_bytes);
+        if size_bytes > free_bytes.get() {
+            return Ok(FetchedItem { item: None, size_bytes, reservation: None });
+        }
+        free_bytes.update(|free_bytes| free_bytes - size_bytes);
+        Ok(FetchedItem { item, size_bytes, reservation: Some(self.server.reserve_item(size_bytes)?) })
+    }
+}
+
+struct FetchedItem<'a> {
+    item: Option<Item>,
+    size_bytes: usize,
+    /// `None` if the item was dropped, because the page had no room for it.
+    reservation: Option<Reservation<'a>>,
+}
+
+/// What the fetches of one request have shown about the sizes of its items.
+#[derive(Default)]
+struct ItemSizes {
+    /// The size in bytes for each of the first entries.
+    known_sizes: Vec<usize>,
+    /// The estimate for each further entry: the largest size of the latest step.
+    item_bytes: Option<usize>,
+}
+
+impl ItemSizes {
+    /// `sizes` belong to the entries from `first_index` on.
+    fn record_step(&mut self, first_index: usize, sizes: impl ExactSizeIterator<Item = usize>) {
+        let indexes = first_index..first_index + sizes.len();
+        self.known_sizes.splice(first_index..indexes.end.min(self.known_sizes.len()), sizes);
+        self.item_bytes = self.known_sizes[indexes].iter().copied().max();
+    }
+
+    fn estimate_total_bytes(&self, entry_count: usize) -> usize {
+        let unknown_count = entry_count - self.known_sizes.len();
+        self.known_sizes.iter().sum::<usize>() + unknown_count * self.item_bytes.unwrap_or(0)
+    }
+
+    /// Returns how many items to fetch from `first_index` on, for a page that has `page_bytes` and room for `max_bytes`.
+    fn count_fetches(&self, first_index: usize, page_bytes: usize, max_bytes: usize) -> usize {
+        if first_index == self.known_sizes.len() {
+            let max_count = (FETCH_GROWTH_FACTOR * first_index).max(max_bytes / MAX_ITEM_BYTES).max(1);
+            return count_next_fetches(page_bytes, self.item_bytes).min(max_count);
+        }
+        let mut total_bytes = page_bytes;
+        let sizes = self.known_sizes[first_index..].iter().take(FETCH_CONCURRENCY).take_while(|&&size_bytes| {
+            total_bytes += size_bytes;
+            total_bytes - size_bytes < MAX_PAGE_BYTES as usize
+        });
+        sizes.count()
     }
 }
 

@@ -12,6 +12,7 @@ mod fuzz;
 mod half_close;
 mod items;
 mod legacy_limits;
+mod local_indexes;
 mod memory;
 mod pages;
 mod refusals;
