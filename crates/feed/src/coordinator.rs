@@ -353,8 +353,8 @@ impl<'a, H: FeedHost> Coordinator<'a, H> {
         round.is_some() || !table_rounds.is_empty()
     }
 
-    /// `round` holds for `table_id`, or for all tables if that is `None`. The second round of a barrier must have begun
-    /// after the first one had ended.
+    /// `round` holds for `table_id`, or for all tables if that is `None`. Each round of a barrier must have begun after
+    /// the previous one had ended.
     fn complete_barriers(&mut self, map: &ClusterMap, table_id: Option<TableId>, round: &Round, number: u64) {
         let (tracker, skipped_number) = self.barriers.entry(table_id).or_insert((BarrierTracker::new(table_id), 0));
         if number <= *skipped_number {

@@ -116,31 +116,38 @@ impl Round {
 #[derive(Debug, PartialEq)]
 pub(crate) struct Barrier {
     pub feed_version: u64,
-    /// Every change with a higher sequence is captured with that version, and every later change has a higher sequence.
+    /// Every change with a higher sequence is captured with that version, and was prepared with it. Every later change has
+    /// a higher sequence.
     pub start: Timestamp,
     /// At least `start`, and the sequence of every write that was acknowledged before that version.
     pub end: Timestamp,
 }
 
-/// Finds a [`Barrier`] in two rounds. One would not do, because a transaction is acknowledged before its items change,
-/// and because a group's clock can be behind the highest sequence of a round.
+/// Finds a [`Barrier`] in three rounds, each of which finds no intent and no clock below the highest sequence of the
+/// previous one. The second gives the start, because updates that have shared an item before the first apply in any order.
+/// The third is needed because a group's clock can be behind that start.
 #[derive(Default)]
 pub(crate) struct BarrierTracker {
     /// The table for which the rounds hold, or `None` if they hold for all.
     table_id: Option<TableId>,
-    /// The lowest feed version and the highest sequence of the first round.
-    first_round: Option<(u64, Timestamp)>,
+    /// The lowest feed version and the highest sequence of the latest round that has counted.
+    previous_round: Option<(u64, Timestamp)>,
+    /// The lowest feed version of the one before.
+    first_feed_version: Option<u64>,
 }
 
 impl BarrierTracker {
     pub(crate) fn new(table_id: Option<TableId>) -> Self {
-        Self { table_id, first_round: None }
+        Self { table_id, ..Self::default() }
     }
 
     pub(crate) fn record_round(&mut self, round: &Round) -> Option<Barrier> {
-        let closed_round = self.first_round.take_if(|(_, sequence)| round.compute_closed(self.table_id) >= *sequence);
-        self.first_round.get_or_insert((round.lowest_feed_version, round.highest_sequence));
-        closed_round.map(|(feed_version, start)| Barrier { feed_version, start, end: round.highest_sequence })
+        let closed_round =
+            self.previous_round.take_if(|(_, sequence)| round.compute_closed(self.table_id) >= *sequence);
+        self.previous_round.get_or_insert((round.lowest_feed_version, round.highest_sequence));
+        let (second_feed_version, start) = closed_round?;
+        let feed_version = self.first_feed_version.replace(second_feed_version)?;
+        Some(Barrier { feed_version, start, end: round.highest_sequence })
     }
 }
 
@@ -380,8 +387,13 @@ pub(crate) mod tests {
         assert_eq!(run_round([build_mark(10), FeedMark { feed_version: FEED_VERSION - 1, ..build_mark(20) }]), None);
         assert_eq!(run_round([build_mark(19), build_mark(30)]), None);
         assert_eq!(run_round([build_mark(35), FeedMark { closed: Timestamp(15), ..build_mark(40) }]), None);
-        let expected = Barrier { feed_version: FEED_VERSION - 1, start: Timestamp(20), end: Timestamp(50) };
-        assert_eq!(run_round([build_mark(45), build_mark(50)]), Some(expected));
+        assert_eq!(run_round([build_mark(45), build_mark(50)]), None);
+        assert_eq!(run_round([build_mark(49), build_mark(60)]), None, "a clock is behind the start");
+        assert_eq!(run_round([build_mark(65), FeedMark { closed: Timestamp(45), ..build_mark(70) }]), None);
+        let expected = Barrier { feed_version: FEED_VERSION - 1, start: Timestamp(50), end: Timestamp(80) };
+        assert_eq!(run_round([build_mark(75), build_mark(80)]), Some(expected));
+        let expected = Barrier { feed_version: FEED_VERSION, start: Timestamp(80), end: Timestamp(90) };
+        assert_eq!(run_round([build_mark(85), build_mark(90)]), Some(expected));
     }
 
     #[test]

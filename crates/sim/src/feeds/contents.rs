@@ -45,15 +45,21 @@ pub(super) fn check_index(index: &IndexSchema, entries: &Items, items: &Items) -
 }
 
 /// Returns the successive values of each item. It checks that the images of `records`, which are in the order of a
-/// consumer, form such chains.
+/// consumer, form such chains, and that an item's commit timestamps ascend.
 pub(super) fn collect_image_chains(
     table_id: TableId,
     records: &[StreamRecord],
 ) -> Result<BTreeMap<Key, Vec<Option<&Item>>>> {
     let mut images: BTreeMap<Key, Vec<Option<&Item>>> = BTreeMap::new();
+    let mut timestamps = BTreeMap::new();
     for record in records {
         let (old_image, new_image) = (record.old_image.as_ref(), record.new_image.as_ref());
         let key = build_schema().build_item_key(table_id, &record.keys)?;
+        let earlier_timestamp = timestamps.insert(key.clone(), record.origin.timestamp);
+        ensure!(
+            earlier_timestamp < Some(record.origin.timestamp),
+            "a stream has record={record:?} after timestamp={earlier_timestamp:?}"
+        );
         let chain = images.entry(key).or_insert_with(|| vec![old_image]);
         ensure!(chain.last() == Some(&old_image), "a stream has record={record:?} after image={:?}", chain.last());
         let is_event_correct = (record.event == StreamEvent::Insert) == old_image.is_none()
