@@ -14,8 +14,8 @@ use coppicedb_protocol::{
     FeedRecord, GroupError, Page, StreamBlock, StreamEntry, StreamPosition, StreamRecord, StreamSample, StreamSeries,
     Timestamp, Watermarks, encode,
 };
-use futures_util::future::join;
-use std::{ops::Range, time::Duration};
+use futures_util::future::{Either, join, maybe_done, pending, select};
+use std::{ops::Range, pin::pin, time::Duration};
 
 /// A page continues with the next block while its blocks have fewer bytes than this before compression. A full block has
 /// more, so that a reader's pages stay aligned with full blocks and fetch each once.
@@ -27,6 +27,9 @@ const SKIPPED_PAGE_RECORD_COUNTS: (usize, usize) = (16, 1_000);
 const MAX_SKIPPED_PAGE_COUNT: usize = 128;
 /// Covers the differences between the wall clocks of a leader and of a reader.
 const START_AGE_MARGIN: Duration = Duration::from_secs(60);
+/// A page stops waiting for a read that it can do without after this time. A group without a quorum answers only at the
+/// deadline that all reads of the page share.
+const OPTIONAL_READ_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Where a reader of a shard is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -92,9 +95,20 @@ pub trait PageSource {
     /// Returns `range` of an object of the stream archive, or a message.
     fn read_object(&self, name: &str, range: Range<u64>) -> impl Future<Output = Result<Bytes, String>>;
 
+    /// Completes after `timeout`.
+    fn wait_for_timeout(&self, timeout: Duration) -> impl Future<Output = ()>;
+
     /// Succeeds if the page may take `_size_bytes` more memory, for the decompression of a block. Otherwise returns a message.
     fn admit_block(&self, _size_bytes: usize) -> Result<(), String> {
         Ok(())
+    }
+}
+
+/// Returns the output of `read`, or `None` if `interruption` completes first.
+async fn read_until<T>(read: impl Future<Output = T>, interruption: impl Future<Output = ()>) -> Option<T> {
+    match select(pin!(read), pin!(interruption)).await {
+        Either::Left((output, _)) => Some(output),
+        Either::Right(_) => None,
     }
 }
 
@@ -211,6 +225,12 @@ impl<C: FeedClient> ShardReader<'_, C> {
         }
     }
 
+    /// Returns the watermarks of the latest sample, which never count as recent.
+    async fn read_stored_watermarks(&self) -> StreamResult<Watermarks> {
+        let StreamSample { delivered, resolved, .. } = self.get_table().find_latest_sample().await?;
+        Ok(Watermarks { delivered, resolved, ..Watermarks::default() })
+    }
+
     /// Like [`Self::scan_records`], with the best watermarks that are needed. It returns no empty page under outdated ones.
     async fn read_records<S: PageSource>(
         &self,
@@ -220,24 +240,42 @@ impl<C: FeedClient> ShardReader<'_, C> {
     ) -> Result<(Vec<StreamRecord>, Option<Watermarks>), S::Error> {
         // This spares a reader of the archive the scan of the cluster's records.
         let early_block = async { if source.has_archive() { self.find_block(position).await } else { Ok(None) } };
-        let (watermarks, early_block) = join(fetch_watermarks(self.client, self.feed), early_block).await;
-        if let Some(block) = early_block? {
+        let mut fetch = pin!(maybe_done(fetch_watermarks(self.client, self.feed)));
+        let timely_fetch = read_until(fetch.as_mut(), source.wait_for_timeout(OPTIONAL_READ_TIMEOUT));
+        if let Some(block) = join(timely_fetch, early_block).await.1? {
             return Ok((self.read_blocks(&block, position, max_count, source).await?, None));
         }
-        let mut watermarks = watermarks.map_err(StreamError::from)?;
         let is_conclusive = |(records, reached): &(Vec<StreamRecord>, Option<Watermarks>)| {
             let has_ended =
                 |reached: Watermarks| self.is_end(position.max(StreamPosition::from_sequence_end(reached.delivered)));
             !records.is_empty() || reached.is_none_or(has_ended)
         };
+        // The root group can be unavailable, and the latest sample then covers the earlier records.
+        let is_answer = |result: &_| matches!(result, Ok(_) | Err(GroupError::TableDropped));
+        if !fetch.as_mut().output_mut().is_some_and(|result| is_answer(result)) {
+            let late_answer = async {
+                fetch.as_mut().await;
+                if !fetch.as_mut().output_mut().is_some_and(|result| is_answer(result)) {
+                    pending().await
+                }
+            };
+            if let Some(Ok(stored)) = read_until(self.read_stored_watermarks(), late_answer).await {
+                let page = self.scan_records(position, stored, max_count, source).await?;
+                if is_conclusive(&page) {
+                    return Ok(page);
+                }
+            }
+        }
+        fetch.as_mut().await;
+        let mut watermarks = fetch.take_output().expect("fetch has completed").map_err(StreamError::from)?;
         let page = self.scan_records(position, watermarks, max_count, source).await?;
         if watermarks.is_recent() || is_conclusive(&page) {
             return Ok(page);
         }
         // A new leader has no watermarks until a round completes, whereas the samples are stored.
-        let StreamSample { delivered, resolved, .. } = self.get_table().find_latest_sample().await?;
-        if delivered > watermarks.delivered {
-            watermarks.advance_to(Watermarks { delivered, resolved, ..Watermarks::default() });
+        let stored = self.read_stored_watermarks().await?;
+        if stored.delivered > watermarks.delivered {
+            watermarks.advance_to(stored);
             let page = self.scan_records(position, watermarks, max_count, source).await?;
             if is_conclusive(&page) {
                 return Ok(page);
@@ -405,7 +443,11 @@ impl<C: FeedClient> ShardReader<'_, C> {
             None => {
                 let position = records.last().map_or(cursor.position, |record| record.origin.get_position());
                 // A reader that is behind gets an earlier watermark, so that it need not buffer all its backlog.
-                let sample = self.get_table().find_sample(StreamSeries::SamplesByDelivery, position).await?;
+                let table = self.get_table();
+                let read = table.find_sample(StreamSeries::SamplesByDelivery, position);
+                let result = read_until(read, source.wait_for_timeout(OPTIONAL_READ_TIMEOUT)).await;
+                // Without a sample, the cursor keeps its `resolved`.
+                let sample = result.and_then(Result::ok).unwrap_or_default();
                 (position, sample.resolved)
             }
         };
@@ -515,6 +557,8 @@ mod tests {
         async fn read_object(&self, name: &str, _: Range<u64>) -> Result<Bytes, String> {
             self.objects.get(name).cloned().ok_or_else(|| "missing".into())
         }
+
+        async fn wait_for_timeout(&self, _: Duration) {}
 
         fn admit_block(&self, size_bytes: usize) -> Result<(), String> {
             if self.max_block_bytes.is_some_and(|max_bytes| size_bytes > max_bytes) {

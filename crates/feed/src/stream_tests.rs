@@ -32,6 +32,10 @@ struct TestCluster {
     /// Those that the leader gets while a request waits.
     awaited_watermarks: Cell<Watermarks>,
     is_disk_full: Cell<bool>,
+    /// The root group refuses every request at once.
+    is_root_unavailable: Cell<bool>,
+    /// The group of the samples does likewise.
+    are_samples_unavailable: Cell<bool>,
     /// Format version 10 is not active.
     is_upgrade_pending: Cell<bool>,
     /// A reader's request for an object ends only at its deadline, after which its other requests are refused.
@@ -187,6 +191,11 @@ impl TestCluster {
     fn execute_feed_request(&self, request: FeedRequest) -> Result<FeedResponse, GroupError> {
         let mut items = self.items.borrow_mut();
         Ok(match request {
+            FeedRequest::GetWatermarks { .. } | FeedRequest::AwaitVisibility { .. }
+                if self.is_root_unavailable.get() =>
+            {
+                return Err(GroupError::Expired);
+            }
             FeedRequest::GetWatermarks { .. } => FeedResponse::Watermarks(self.watermarks.get()),
             FeedRequest::AwaitVisibility { .. } if self.is_disk_full.get() => return Err(GroupError::DiskFull),
             FeedRequest::AwaitVisibility { .. } => {
@@ -218,6 +227,11 @@ impl FeedClient for TestCluster {
         }
         Ok(match request {
             ClientRequest::Read(keys, _) => ClientResponse::Items([self.items.borrow().get(&keys[0]).cloned()].into()),
+            ClientRequest::Query(scan, _)
+                if self.are_samples_unavailable.get() && scan.direction == Direction::Backward =>
+            {
+                return Err(ClientError::Refused("the group has no leader".into()));
+            }
             ClientRequest::Query(scan, _) => ClientResponse::Page(self.scan_items(scan.range, scan.direction, 1)),
             ClientRequest::Catalog(_) => {
                 let response = CatalogResponse::Streams(vec![self.get_feed()]);
@@ -302,6 +316,8 @@ impl PageSource for TestCluster {
         }
         self.get_object(&Location::default(), name, Some(range)).await
     }
+
+    async fn wait_for_timeout(&self, _: Duration) {}
 }
 
 #[test]
@@ -319,6 +335,37 @@ fn test_outdated_watermarks_give_records_or_an_error_and_no_empty_page() {
     }
     cluster.awaited_watermarks.set(build_watermarks(30, false));
     assert_eq!(cluster.read_sequences(20), Ok(vec![30]), "a round completes during the request");
+}
+
+#[test]
+fn test_unavailable_root_group_gives_the_sampled_records_and_no_empty_page() {
+    let cluster = TestCluster::new(3_600);
+    cluster.add_record(10);
+    cluster.sample_for(10);
+    assert!(cluster.move_records());
+    cluster.add_record(20);
+    cluster.store_sample();
+    cluster.add_record(30);
+    cluster.is_root_unavailable.set(true);
+    let expected = [Ok(vec![10]), Ok(vec![20]), Err(StreamError::Unavailable), Err(StreamError::Unavailable)];
+    assert_eq!([0, 10, 20, 30].map(|after| cluster.read_sequences(after)), expected);
+    cluster.are_samples_unavailable.set(true);
+    assert_eq!([0, 10].map(|after| cluster.read_sequences(after)), [Ok(vec![10]), Err(StreamError::Unavailable)]);
+}
+
+#[test]
+fn test_full_page_keeps_the_resolved_timestamp_of_its_cursor_while_the_samples_are_unavailable() {
+    let cluster = TestCluster::new(60);
+    cluster.add_record(10);
+    cluster.store_sample();
+    [20, 30].into_iter().for_each(|sequence| cluster.add_record(sequence));
+    for (are_samples_unavailable, expected_resolved) in [(false, 10), (true, 5)] {
+        cluster.are_samples_unavailable.set(are_samples_unavailable);
+        let cursor = ShardCursor { resolved: Timestamp(5), ..ShardCursor::default() };
+        let page = cluster.call_reader(async |reader| reader.read_page(cursor, 2, &cluster).await).unwrap();
+        let expected = ShardCursor { position: build_position(20), resolved: Timestamp(expected_resolved), ..cursor };
+        assert_eq!((page.records.len(), page.next_cursor), (2, Some(expected)));
+    }
 }
 
 #[test]

@@ -211,6 +211,10 @@ impl<B: Backend> PageSource for Call<'_, B> {
         let result = tokio::time::timeout_at(self.get_read_deadline(), read).await;
         result.unwrap_or_else(|_| Err(format!("it has not answered within timeout={REQUEST_TIMEOUT:?}")))
     }
+
+    async fn wait_for_timeout(&self, timeout: Duration) {
+        tokio::time::sleep(timeout).await;
+    }
 }
 
 /// Counts the records that one GetRecords has read, while it waits for its further reads.
@@ -254,6 +258,10 @@ impl<B: Backend> PageSource for ChargedSource<'_, '_, B> {
 
     async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
         self.call.read_object(name, range).await
+    }
+
+    async fn wait_for_timeout(&self, timeout: Duration) {
+        self.call.wait_for_timeout(timeout).await;
     }
 
     fn admit_block(&self, size_bytes: usize) -> Result<(), String> {

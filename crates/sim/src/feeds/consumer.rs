@@ -1,6 +1,6 @@
 //! Reads all shards of a stream with the shipped reader, parents before their children, and checks each cursor's promises.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -64,6 +64,10 @@ impl PageSource for SimulatedFeedHost {
 
     async fn read_object(&self, name: &str, range: Range<u64>) -> Result<Bytes, String> {
         self.get_object(&Default::default(), name, Some(range)).await
+    }
+
+    async fn wait_for_timeout(&self, timeout: Duration) {
+        self.simulation.sleep_for(timeout).await;
     }
 }
 

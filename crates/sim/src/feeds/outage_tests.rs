@@ -1,28 +1,32 @@
 //! Indexes and streams while a data group has no quorum, without random faults.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use coppicedb_controller::AdminRequest;
-use coppicedb_feed::{FeedConfig, FeedHost, IndexAddress, ShardCursor, ShardReader};
+use coppicedb_feed::{FeedConfig, FeedHost, IndexAddress, ShardCursor, ShardPage, ShardReader};
 use coppicedb_model::KeyRange;
+use coppicedb_partition::PartitionConfig;
 use coppicedb_protocol::{
     AttemptId, CatalogRequest, CatalogResponse, ClusterSettings, FeedRecord, GroupId, GroupRequest, GroupResponse,
-    NodeId, Prepare, StreamChange, StreamPosition, StreamSeries, StreamViewType, TableRecord, TableSettings, Vote,
+    ItemWrite, NodeId, Prepare, StreamChange, StreamPosition, StreamSeries, StreamViewType, TableRecord, TableSettings,
+    Vote,
 };
 use coppicedb_storage::StorageConfig;
 use fastrand::Rng;
 
 use super::consistent_reads::build_indexes;
 use super::consumer::Consumer;
+use super::contents::collect_image_chains;
 use super::host::SimulatedFeedHost;
 use crate::client::WriteOutcome;
 use crate::operator::POLL_INTERVAL;
 use crate::profile::Profile;
 use crate::simulation::{Simulation, run_simulation};
 use crate::upgrades::activate_latest_format;
-use crate::workloads::{ItemAddress, build_schema};
+use crate::workloads::{ItemAddress, build_schema, get_number};
 use crate::world::Termination;
 
 const TABLE_NAME: &str = "items";
@@ -42,6 +46,10 @@ struct OutageTest {
 
 /// Runs `test` once a table has its indexes and its stream.
 fn run_test(test: impl AsyncFnOnce(&OutageTest) -> Result<()> + 'static) {
+    run_test_with_config(PartitionConfig::default(), test);
+}
+
+fn run_test_with_config(partition: PartitionConfig, test: impl AsyncFnOnce(&OutageTest) -> Result<()> + 'static) {
     let mut rng = Rng::with_seed(0);
     let profile = Profile::generate(&mut rng);
     let profile = Profile {
@@ -53,7 +61,7 @@ fn run_test(test: impl AsyncFnOnce(&OutageTest) -> Result<()> + 'static) {
         has_clock_skew: false,
         retry_percent: 0,
         settings: ClusterSettings { groups_per_thread: 1, ..ClusterSettings::default() },
-        partition: Default::default(),
+        partition,
         planner: Default::default(),
         replica: Default::default(),
         router: Default::default(),
@@ -104,6 +112,21 @@ impl OutageTest {
         Ok(())
     }
 
+    /// Leaves an intent in the root group of `table`, and returns that group and the request that commits the intent.
+    async fn prepare_write(&self, table: &TableRecord, write: ItemWrite) -> Result<(GroupId, GroupRequest)> {
+        let attempt = AttemptId { time: self.host.fetch_highest_sequence().await, node_id: self.host.get_node_id() };
+        let ledger_key = ItemAddress::new(table.id, ITEM_COUNT, 0).build_key();
+        let (keys, writes) = ([write.key.clone()].into(), vec![write]);
+        let prepare =
+            Prepare { attempt, priority: attempt, ledger_key, ledger_write: None, writes, read_lock_timeout: None };
+        match self.host.call_group(table.root_group_id, GroupRequest::Prepare(prepare)).await {
+            Some(GroupResponse::Vote(Vote::Yes(timestamp))) => {
+                Ok((table.root_group_id, GroupRequest::Commit { attempt, keys, timestamp }))
+            }
+            response => bail!("a prepare got response={response:?}"),
+        }
+    }
+
     fn list_owners(&self, range: &KeyRange) -> BTreeSet<GroupId> {
         let world = self.simulation.get_world();
         let leaders = world.iterate_shards().flat_map(|(_, node)| node.iterate_partition_leaders());
@@ -152,6 +175,11 @@ impl OutageTest {
     ) -> Option<[NodeId; 2]> {
         needed_ids.extend([GroupId::CONTROLLER, self.table.root_group_id]);
         needed_ids.extend(self.list_owners(&self.table.id.get_range()));
+        self.select_pair(candidate_ids, needed_ids)
+    }
+
+    /// Returns two members of one of `candidate_ids`, without which `needed_ids` have quorums.
+    fn select_pair(&self, candidate_ids: BTreeSet<GroupId>, needed_ids: BTreeSet<GroupId>) -> Option<[NodeId; 2]> {
         let map = self.host.get_map();
         let mut pairs = candidate_ids.iter().flat_map(|id| {
             [(0, 1), (0, 2), (1, 2)].map(|(first, second)| [first, second].map(|index| map.groups[id].members[index]))
@@ -165,8 +193,12 @@ impl OutageTest {
 
     /// Stops the machines of [`Self::select_members`], and returns them.
     fn stop_group(&self, candidate_ids: BTreeSet<GroupId>, needed_ids: BTreeSet<GroupId>) -> Result<Vec<usize>> {
+        self.stop_nodes(self.select_members(candidate_ids, needed_ids).context("no pair can be stopped")?)
+    }
+
+    fn stop_nodes(&self, node_ids: [NodeId; 2]) -> Result<Vec<usize>> {
         let mut machines = Vec::new();
-        for node_id in self.select_members(candidate_ids, needed_ids).context("no pair can be stopped")? {
+        for node_id in node_ids {
             let machine = self.simulation.get_world().find_machine(node_id).context("a member has no machine")?;
             self.simulation.get_world().stop_process(machine, Termination::Crash);
             machines.push(machine);
@@ -188,6 +220,14 @@ impl OutageTest {
     async fn count_records(&self, shard_index: u16) -> Option<usize> {
         let reader = ShardReader { client: &self.host, feed: &self.stream, shard_index };
         Some(reader.read_page(ShardCursor::default(), 1_000, &self.host).await.ok()?.records.len())
+    }
+
+    /// Returns a page that has records, unless it takes as long as a request to a group without a quorum.
+    async fn read_timely_page(&self, shard_index: u16, cursor: ShardCursor, max_count: usize) -> Option<ShardPage> {
+        let deadline = self.simulation.get_time() + Duration::from_secs(2);
+        let reader = ShardReader { client: &self.host, feed: &self.stream, shard_index };
+        let page = reader.read_page(cursor, max_count, &self.host).await.ok()?;
+        (!page.records.is_empty() && self.simulation.get_time() < deadline).then_some(page)
     }
 
     /// Returns each shard that has records, with their number.
@@ -323,5 +363,87 @@ fn test_shard_shows_new_records_while_another_shard_has_no_quorum() {
         let has_records = test.wait_until(async || test.count_records(shard.0).await == Some(3 * shard.1)).await;
         ensure!(has_records, "known issue 810: shard={shard:?} lacks new records");
         Ok(())
+    });
+}
+
+#[test]
+fn test_shard_returns_a_full_page_while_the_group_of_its_samples_has_no_quorum() {
+    run_test(async |test| {
+        let range = StreamSeries::SamplesByDelivery.build_range(test.stream.id, StreamPosition(0), StreamPosition::MAX);
+        let sample_ids = test.list_owners(&range);
+        let can_stop = |&(shard_index, _): &(u16, usize)| {
+            test.select_members(sample_ids.clone(), test.list_shard_owners(shard_index)).is_some()
+        };
+        let record_counts = test.list_record_counts().await?;
+        let (shard_index, _) = record_counts.into_iter().find(can_stop).context("every shard needs that group")?;
+        test.stop_group(sample_ids, test.list_shard_owners(shard_index))?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        let has_page = async || test.read_timely_page(shard_index, ShardCursor::default(), 1).await.is_some();
+        ensure!(test.wait_until(has_page).await, "shard_index={shard_index} returns no full page");
+        Ok(())
+    });
+}
+
+#[test]
+fn test_shard_returns_its_earlier_records_and_no_empty_page_while_the_root_group_has_no_quorum() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        let range = StreamSeries::SamplesByAge.build_range(test.stream.id, StreamPosition(0), StreamPosition::MAX);
+        let find_outage = |(shard_index, record_count): (u16, usize)| {
+            let mut needed_ids = &test.list_owners(&range) | &test.list_shard_owners(shard_index);
+            needed_ids.insert(GroupId::CONTROLLER);
+            Some((shard_index, record_count, test.select_pair([test.table.root_group_id].into(), needed_ids)?))
+        };
+        let (shard_index, record_count, node_ids) =
+            record_counts.into_iter().find_map(find_outage).context("every shard needs the root group")?;
+        test.stop_nodes(node_ids)?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        let cursor = Cell::new(None);
+        let has_records = async || {
+            let page = test.read_timely_page(shard_index, ShardCursor::default(), 1_000).await;
+            cursor.set(page.filter(|page| page.records.len() == record_count).and_then(|page| page.next_cursor));
+            cursor.get().is_some()
+        };
+        ensure!(test.wait_until(has_records).await, "shard_index={shard_index} withholds its earlier records");
+        let reader = ShardReader { client: &test.host, feed: &test.stream, shard_index };
+        for _ in 0..5 {
+            let page = reader.read_page(cursor.get().context("the shard has ended")?, 1_000, &test.host).await;
+            ensure!(page.is_err(), "page={page:?} follows the last record that is known");
+        }
+        Ok(())
+    });
+}
+
+/// Two updates share an item before its table has a stream, and then apply against the order of their commit timestamps.
+#[test]
+fn test_new_stream_hides_the_updates_that_have_shared_an_item() {
+    let partition = PartitionConfig { recovery_delay: CHECK_TIMEOUT, ..PartitionConfig::default() };
+    run_test_with_config(partition, async |test| {
+        let table = test.create_matching_table("wallets", |_| true).await?;
+        let update = ItemAddress::new(table.id, 0, 0).build_update("ADD gold :one", r#"":one":{"N":"1"}"#, None);
+        test.simulation.write_item(update.clone()).await?;
+        // An intent of a table with feeds delays the next barrier, so that its first round has the stream and both later intents.
+        let earlier_commit =
+            test.prepare_write(&test.table, ItemAddress::new(test.table.id, 0, 0).build_put(1, 0, None)).await?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        let first_commit = test.prepare_write(&table, update.clone()).await?;
+        let second_commit = test.prepare_write(&table, update.clone()).await?;
+        let enable = StreamChange::Enable(StreamViewType::NewAndOldImages);
+        let table = test.simulation.change_stream(&table.name, enable).await?;
+        test.simulation.sleep_for(DETECTION_DELAY).await;
+        for (group_id, commit) in [earlier_commit, second_commit, first_commit] {
+            test.host.call_group(group_id, commit).await.context("a commit has failed")?;
+            test.simulation.sleep_for(Duration::from_secs(3)).await;
+        }
+        let mut consumer = Consumer::open(&test.simulation, &test.host, &table).await;
+        test.simulation.write_item(update.clone()).await?;
+        let (sequence, mut records) = (test.host.fetch_highest_sequence().await, Vec::new());
+        while consumer.get_resolved() < sequence {
+            records.extend(consumer.poll_shards().await?);
+            test.simulation.sleep_for(POLL_INTERVAL).await;
+        }
+        let last_image = records.last().and_then(|record| record.new_image.as_ref());
+        ensure!(last_image.and_then(|image| get_number(image, "gold")) == Some(4), "last_image={last_image:?}");
+        collect_image_chains(table.id, &records).map(drop)
     });
 }
