@@ -19,6 +19,7 @@ const OLD_COPY_SEED_COUNT: u64 = 60;
 const OMITTED_NODE_SEED_COUNT: u64 = 30;
 const LOST_GROUP_SEED_COUNT: u64 = 30;
 const FIVE_VOTER_SEED_COUNT: u64 = 15;
+const MAX_FIVE_VOTER_BATCH_COUNT: u64 = 5;
 const UPGRADE_SEED_COUNT: u64 = 30;
 /// The rare faults and outcomes that the simulator counts itself.
 const BRANCH_NAMES: &[&str] = &[
@@ -123,10 +124,17 @@ fn test_upgrade_seeds_pass() {
 
 #[test]
 fn test_five_voter_seeds_pass() {
-    let counters = run_seeds(FIRST_FIVE_VOTER_SEED..FIRST_FIVE_VOTER_SEED + FIVE_VOTER_SEED_COUNT).counters;
-    for name in ["map version with five voters", "machine destroyed", "write lost by a recovery"] {
-        assert!(counters.get(name).is_some_and(|&count| count > 0), "no seed reached the branch name={name:?}");
+    let mut missing_names = vec!["map version with five voters", "machine destroyed", "write lost by a recovery"];
+    // About one seed in ten destroys a machine, and any change to the nodes changes which. Every seed that runs must pass.
+    for batch_index in 0..MAX_FIVE_VOTER_BATCH_COUNT {
+        let first_seed = FIRST_FIVE_VOTER_SEED + batch_index * FIVE_VOTER_SEED_COUNT;
+        let counters = run_seeds(first_seed..first_seed + FIVE_VOTER_SEED_COUNT).counters;
+        missing_names.retain(|name| counters.get(name).is_none_or(|&count| count == 0));
+        if missing_names.is_empty() {
+            return;
+        }
     }
+    panic!("no seed reached the branches missing_names={missing_names:?}");
 }
 
 #[test]
