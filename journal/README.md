@@ -381,6 +381,8 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1220](decisions/1220-memory-of-commits.md) The memory of commits
 - [1221](decisions/1221-jobs-under-a-memory-limit.md) The main job beside all other jobs, under a memory limit
 - [1230](decisions/1230-windows-for-hot-items.md) Windows for hot items
+- [1202](decisions/1202-cost-of-the-limits.md) What the limits on memory and load cost
+- [1350](decisions/1350-three-terabytes-after-the-fixes.md) Three terabytes after the fixes
 
 ## Bugs
 
@@ -411,6 +413,8 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [22](bugs/7022-refill-beyond-memory.md) Beyond memory, a disk's refill dropped requests
 - [23](bugs/7023-resident-memory-exceeds-budget.md) Resident memory exceeded a small `--memory`
 - [24](bugs/7024-damaged-index-discards-store.md) A damaged index discarded the store
+- [24](bugs/7024-damaged-survivor-blocks-a-recovery.md) One damaged item of a survivor blocked the recovery of every group (partly fixed)
+- [24](bugs/7024-one-lost-key-ends-a-group.md) One key that was damaged on every replica ended its group (partly fixed)
 - [25](bugs/7025-intents-keep-migration-from-sealing.md) A leaf whose intents always exceeded 8 MB never moved
 - [26](bugs/7026-multi-key-read-exceeds-deadline.md) A multi-key read took twice its deadline
 - [27](bugs/7027-unbounded-turns.md) Some work of one turn is unbounded
@@ -670,31 +674,33 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [405](bugs/7405-stale-dns-in-a-rolling-restart.md) a rolling restart behind a DNS cache stopped writes
 - [406](bugs/7406-alias-from-a-reused-ip-address.md) a reused IP address left two nodes on a relay
 - [410](bugs/7410-java-resends-and-memory-high.md) A Java client resends requests, and `memory.high` was ignored
-- [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
 - [420](bugs/7420-rollback-omits-a-node.md) a rollback that left out a node mixed two states of the cluster
+- [420](bugs/7420-mixed-log-panics.md) Restored nodes panicked at every start
+- [460](bugs/7460-promoted-gateway-outlives-a-rollback.md) A gateway that became a data node undid writes after a rollback
 - [470](bugs/7470-lost-tables-test-lost-one-key-everywhere.md) the test of lost table files could lose one key on every node
+- [471](bugs/7471-superseded-put-in-a-snapshot-page.md) A snapshot page showed half a transaction after a superseded put
 - [472](bugs/7472-pattern-matches-a-hidden-table.md) a table pattern matched another table's index
 - [473](bugs/7473-overlapping-export-keeps-a-deleted-item.md) an overlapping incremental export kept a deleted item
-- [471](bugs/7471-superseded-put-in-a-snapshot-page.md) A snapshot page showed half a transaction after a superseded put
 - [474](bugs/7474-loss-report-has-a-late-time.md) the report of `recover-group` gave a time after the lost writes
 - [475](bugs/7475-loss-report-follows-a-fast-clock.md) the report of `recover-group` gave a time from a fast clock
 - [480](bugs/7480-incomplete-majority-restarts.md) two incomplete replicas restart, and their group never serves again
 - [485](bugs/7485-down-nodes-block-repairs.md) the last reports of down nodes blocked repairs
+- [486](bugs/7486-distant-hot-node-is-never-degraded.md) a distant node kept its groups once it was hot
 - [490](bugs/7490-abandoned-request-arrives-late.md) the load generator reported lost writes after its own timeouts
 - [491](bugs/7491-other-files-cause-snapshots.md) other programs' files on a volume made a returning zone need snapshots
-- [500](bugs/7500-socket-of-unknown-age-accepts-an-expired-write.md) A write that waited in the accept queue applied after its deadline, if the kernel reported no socket age
-- [501](bugs/7501-child-shard-expires-beside-its-parent.md) A consumer skips the expired records of a child shard
-- [486](bugs/7486-distant-hot-node-is-never-degraded.md) a distant node kept its groups once it was hot
 - [495](bugs/7495-archived-backlog-drains-one-block-per-page.md) A backlog in the stream archive drains at one block per page
 - [496](bugs/7496-archived-backlog-exceeds-the-feed-check.md) an archived backlog exceeded the timeout of the simulator's feed check
+- [497](bugs/7497-repair-yields-for-ever.md) a repair of lost ranges yielded to the foreground for ever
+- [500](bugs/7500-socket-of-unknown-age-accepts-an-expired-write.md) A write that waited in the accept queue applied after its deadline, if the kernel reported no socket age
+- [501](bugs/7501-child-shard-expires-beside-its-parent.md) A consumer skips the expired records of a child shard
+- [502](bugs/7502-copy-deletes-archived-records.md) A copy of a cluster deletes the original's archived records
 - [510](bugs/7510-leadership-returns-to-a-saturated-node.md) Leadership keeps returning to a saturated node
 - [511](bugs/7511-fill-with-a-stream-stalls.md) A bulk fill of tables with a new stream stalls on 100 machines
 - [520](bugs/7520-empty-groups-return-to-a-full-node.md) The planner moved empty groups back to a node with a full disk
 - [540](bugs/7540-clients-collect-on-a-saturated-node.md) Clients in rotation collect on a node whose network is saturated
+- [560](bugs/7560-index-entries-exceed-the-memory.md) Large writes to a table with many indexes exceed the memory
 - [570](bugs/7570-shrinking-controller-leaves-a-zone.md) a controller that shrank from five replicas to three left one of its zones
 - [571](bugs/7571-five-restores-exceed-their-phase.md) five restores of one seed exceeded the timeout of their phase (open)
-- [497](bugs/7497-repair-yields-for-ever.md) a repair of lost ranges yielded to the foreground for ever
-- [560](bugs/7560-index-entries-exceed-the-memory.md) Large writes to a table with many indexes exceed the memory
 - [580](bugs/7580-chart-mangles-zone-names.md) The Helm chart mangles numeric and capitalized zones
 - [581](bugs/7581-index-stays-in-one-group.md) A new index stays in one group
 - [590](bugs/7590-bit-search-delays-a-start.md) The search for a flipped bit delayed a start beyond a test's timeout
@@ -703,14 +709,11 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [593](bugs/7593-power-loss-during-formation.md) A power loss in a cluster's first seconds leaves the controller waiting
 - [594](bugs/7594-trusted-disk-of-a-former-member.md) The trusted disk of a former member removes a healthy voter
 - [595 to 598](bugs/7595-four-untraced-seeds.md) Four seeds that were not traced
-- [24](bugs/7024-damaged-survivor-blocks-a-recovery.md) One damaged item of a survivor blocked the recovery of every group (partly fixed)
-- [24](bugs/7024-one-lost-key-ends-a-group.md) One key that was damaged on every replica ended its group (partly fixed)
-- [420](bugs/7420-mixed-log-panics.md) Restored nodes panicked at every start
-- [502](bugs/7502-copy-deletes-archived-records.md) A copy of a cluster deletes the original's archived records
 - [596](bugs/7596-burst-meets-a-suspension.md) A burst of the simulator met a suspension
 - [598](bugs/7598-refused-copy-waits-for-outdated-free-space.md) A node refused a copy for ever after its disk was briefly full
 - [601](bugs/7601-one-machine-becomes-a-quorum.md) A move made one machine a quorum
 - [602](bugs/7602-update-passes-an-acknowledged-transaction.md) An update passed an acknowledged transaction
+- [603](bugs/7603-update-is-validated-against-a-stale-item.md) An update was validated against an item that lacked an acknowledged transaction
 - [604](bugs/7604-recovery-from-a-replaced-node.md) `recover-group` restarted from a node that was replaced long ago
 - [605](bugs/7605-root-without-its-feed-version.md) A warm table's root was created without its feed version
 - [606](bugs/7606-conversion-frees-what-it-could-not-read.md) The conversion destroyed intact data after a passing read error
@@ -742,10 +745,17 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [644](bugs/7644-cutover-cannot-be-completed.md) The cutover from DynamoDB stops, and an unreadable file blocks all restores
 - [645](bugs/7645-planner-and-unequal-shards.md) The planner mishandled processes with other numbers of shards
 - [660](bugs/7660-backfill-floods-one-node.md) A backfill floods one node
+- [661](bugs/7661-small-transaction-exceeds-the-memory.md) A small transaction on a table with many indexes exceeds the memory
+- [662](bugs/7662-restore-with-indexes-exceeds-the-memory.md) A restore with indexes exceeds the memory
 - [663](bugs/7663-unavailable-group-delays-healthy-index-keys.md) An unavailable group delays the index keys of healthy ones
 - [664](bugs/7664-memory-outside-the-budget.md) Memory outside the budget
 - [665](bugs/7665-hot-item-collapses.md) A hot item collapses above 4,096 waiting transactions
 - [666](bugs/7666-listings-take-unbounded-memory.md) The retention and an import of one file hold whole listings
+- [667](bugs/7667-jobs-do-not-scale.md) A backfill and `check-index` do not get faster with more nodes
+- [668](bugs/7668-consistent-index-reads-on-many-machines.md) Consistent reads of a global index are slow on many machines
+- [669](bugs/7669-burst-of-tls-connections.md) A burst of new TLS connections failed most requests for 8 s
+- [670](bugs/7670-rotating-clients-follow-a-saturated-node.md) Clients that rotate over all nodes fall to the pace of a saturated one
+- [671](bugs/7671-stalled-archive-refuses-table-writes.md) A stalled stream archive makes a node refuse large writes to other tables
 - [672](bugs/7672-split-size-without-a-unit.md) `--split-size 64` made 400,000 leaves
 - [673](bugs/7673-failover-leaks-tombstones.md) A failover leaks the tombstones of an index
 - [674](bugs/7674-small-table-expires-behind-a-large-one.md) A small table expires behind a large one
@@ -757,47 +767,40 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [681](bugs/7681-index-without-a-quorum-looks-current.md) An index without a quorum looked current
 - [682](bugs/7682-console-is-healthy-beside-warnings.md) The console said "Healthy" beside warnings of `status`
 - [683](bugs/7683-console-waits-after-a-silence.md) The console stayed stale after its node resumed
+- [684](bugs/7684-gaps-in-the-history-of-the-console.md) The console's history omits outages, misdates requests and hides slow rows
 - [685](bugs/7685-haproxy-retries-stopped-nodes.md) The shipped `haproxy.cfg` answered 503 when two nodes stopped together
+- [686](bugs/7686-index-reports-a-false-warm-throughput.md) A global index reported a warm throughput that it did not have
 - [687](bugs/7687-valid-calls-are-refused.md) Three valid calls were refused
 - [688](bugs/7688-unlisted-differences.md) Requests whose result differs from DynamoDB
 - [689](bugs/7689-misleading-reports.md) Reports that pointed to the wrong cause
+- [690](bugs/7690-procedures-that-fail-as-written.md) Procedures that failed as written
+- [691](bugs/7691-documents-contradict-each-other.md) The documents contradicted each other
 - [695](bugs/7695-test-counts-an-unfinished-upload.md) A test counted an unfinished upload as an object
 - [696](bugs/7696-size-check-of-lists.md) The simulator's size check was wrong for two kinds of reply
 - [697](bugs/7697-no-check-of-real-time-order.md) No check compared a stream's order with real time
 - [697](bugs/7697-seeds-without-feeds.md) Some seeds checked no index, stream or backup
+- [698](bugs/7698-limits-raised-after-failures.md) Limits that were raised after failures, and tests that could not fail
 - [700](bugs/7700-repeated-restore-adopts-lost-tables.md) A restore that is repeated after `recover-group` has items of the interrupted one
 - [701](bugs/7701-recovered-state-stops-the-backup.md) After `recover-group`, the backup never advances again
 - [703](bugs/7703-leaders-check-the-previous-indexes.md) Leaders checked writes against the previous indexes after UpdateTable
 - [704](bugs/7704-checked-item-never-expires.md) An expired item that transactions keep checking is not deleted
 - [705](bugs/7705-returning-follower-fails-small-batches.md) A returning follower failed small batches
 - [706](bugs/7706-stored-maps-lack-a-logged-version.md) After a crash, no node had the map that its groups required
+- [707](bugs/7707-catch-up-saturates-a-slow-link.md) A catch-up saturates a slow link, and keeps its node down
 - [708](bugs/7708-transaction-waits-behind-its-own-check.md) A transaction waited behind a read that its own check blocked
+- [710](bugs/7710-snapshot-from-before-a-recovery.md) A new member could not apply the recovery of its group
+- [711](bugs/7711-rollback-to-an-unfinished-repair-is-refused.md) A correct rollback is refused if its snapshots have an unfinished repair
 - [715](bugs/7715-import-accepts-an-incomplete-file.md) An import succeeds although a file is empty or was replaced
 - [716](bugs/7716-restore-names-expired-times.md) A refused restore names expired times, and a ticket's table cannot be deleted
+- [720](bugs/7720-paused-copy-keeps-a-disk-full.md) A follower with a smaller disk stayed full after its data was deleted
 - [725](bugs/7725-new-group-in-two-zones.md) A new group was placed in two of three zones
 - [726](bugs/7726-archived-position-beyond-the-log.md) An archived position beyond the end of a change log made its size negative
 - [727](bugs/7727-removal-that-no-node-stores.md) `remove-node` succeeded although no node had stored the removal
 - [728](bugs/7728-operator-who-follows-status.md) The simulator's operator now follows what `status` advises
-- [740](bugs/7740-follower-never-frees-its-disk.md) A follower that has run to 0 B never frees its disk
-- [661](bugs/7661-small-transaction-exceeds-the-memory.md) A small transaction on a table with many indexes exceeds the memory
-- [662](bugs/7662-restore-with-indexes-exceeds-the-memory.md) A restore with indexes exceeds the memory
-- [667](bugs/7667-jobs-do-not-scale.md) A backfill and `check-index` do not get faster with more nodes
-- [668](bugs/7668-consistent-index-reads-on-many-machines.md) Consistent reads of a global index are slow on many machines
-- [669](bugs/7669-burst-of-tls-connections.md) A burst of new TLS connections failed most requests for 8 s
-- [671](bugs/7671-stalled-archive-refuses-table-writes.md) A stalled stream archive makes a node refuse large writes to other tables
-- [684](bugs/7684-gaps-in-the-history-of-the-console.md) The console's history omits outages, misdates requests and hides slow rows
-- [690](bugs/7690-procedures-that-fail-as-written.md) Procedures that failed as written
-- [691](bugs/7691-documents-contradict-each-other.md) The documents contradicted each other
-- [698](bugs/7698-limits-raised-after-failures.md) Limits that were raised after failures, and tests that could not fail
-- [707](bugs/7707-catch-up-saturates-a-slow-link.md) A catch-up saturates a slow link, and keeps its node down
-- [710](bugs/7710-snapshot-from-before-a-recovery.md) A new member could not apply the recovery of its group
-- [720](bugs/7720-paused-copy-keeps-a-disk-full.md) A follower with a smaller disk stayed full after its data was deleted
 - [729](bugs/7729-tests-that-assumed-a-placement.md) Three simulator tests assumed a placement
 - [730](bugs/7730-slow-consumer-of-the-simulator.md) A consumer of the simulator was too slow for its phase
-- [711](bugs/7711-rollback-to-an-unfinished-repair-is-refused.md) A correct rollback is refused if its snapshots have an unfinished repair
+- [740](bugs/7740-follower-never-frees-its-disk.md) A follower that has run to 0 B never frees its disk
 - [741](bugs/7741-follower-deletes-intact-stores.md) A follower deletes intact stores while another program fills its volume
-- [603](bugs/7603-update-is-validated-against-a-stale-item.md) An update was validated against an item that lacked an acknowledged transaction
-- [686](bugs/7686-index-reports-a-false-warm-throughput.md) A global index reported a warm throughput that it did not have
 - [750](bugs/7750-bench-hides-stream-lag.md) `coppice bench` reported a stream lag of 0 ms after failovers
 - [751](bugs/7751-long-query-fails-while-round-trips-vary.md) A long Query failed at every retry while round trips varied
 - [752](bugs/7752-haproxy-answers-503-during-a-pause.md) The shipped `haproxy.cfg` answered 503 while the nodes were paused
@@ -807,9 +810,11 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [790](bugs/7790-leader-executes-abandoned-reads.md) A saturated leader executes reads that their gateways have abandoned
 - [791](bugs/7791-parts-of-a-viral-key-stay-on-three-machines.md) Parts of a viral key stayed on three machines
 - [792](bugs/7792-repair-waits-although-the-zone-has-space.md) A repair waits for one volume with enough space, although its zone has plenty
-- [670](bugs/7670-rotating-clients-follow-a-saturated-node.md) Clients that rotate over all nodes fall to the pace of a saturated one
 - [793](bugs/7793-lost-tables-test-met-a-merge-in-each-setup.md) The test of lost table files met a merge in each of its setups
 - [810](bugs/7810-unavailable-shard-stops-its-stream.md) An unavailable shard stops the other shards of its stream
+- [811](bugs/7811-resharding-in-an-outage-stops-a-stream.md) A resharding during an outage stops a stream of healthy groups
+- [812](bugs/7812-transaction-in-doubt-stops-reads-of-other-tables.md) A transaction in doubt fails the consistent reads of another table
+- [813](bugs/7813-migration-cancels-a-recount.md) A migration or a merge cancels the recount of a leaf
 - [830](bugs/7830-light-writes-wait-for-the-backlog.md) A store refused every write for minutes after a burst
 - [840](bugs/7840-start-time-skips-an-expired-parent.md) `AT_TIMESTAMP` skipped the expired records of a parent shard
 - [841](bugs/7841-start-time-ignores-the-lead-of-sequences.md) `AT_TIMESTAMP` ignored the lead of the sequences
@@ -821,7 +826,22 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [861](bugs/7861-indexed-restore-waits-silently.md) A restore of an indexed table waited silently beside an unavailable group
 - [862](bugs/7862-unknown-field-on-an-earlier-release.md) `recover-group --remaining-nodes` gave a parser's error through a node of release 0.2.0
 - [863](bugs/7863-unrecorded-history-revives-tokens.md) `restore --table` revived the expired tokens of a history that release 0.2.0 had replaced
-- [811](bugs/7811-resharding-in-an-outage-stops-a-stream.md) A resharding during an outage stops a stream of healthy groups
-- [812](bugs/7812-transaction-in-doubt-stops-reads-of-other-tables.md) A transaction in doubt fails the consistent reads of another table
-- [813](bugs/7813-migration-cancels-a-recount.md) A migration or a merge cancels the recount of a leaf
 - [864](bugs/7864-fenced-leader-counts-a-diverged-member.md) A fenced leader counted a member with another history
+- [875](bugs/7875-claim-of-a-fenced-member-was-ignored.md) The claim of a fenced member fenced nobody
+- [876](bugs/7876-trusted-old-disks-look-like-a-rollback.md) Two trusted old disks look like a rollback of their group (open)
+- [877](bugs/7877-controller-waited-without-a-healthy-quorum.md) A controller of five waited for a down member without a healthy quorum
+- [878](bugs/7878-status-named-the-repair-of-a-running-node.md) `status` said that the repair of a running node waits
+- [879](bugs/7879-five-voter-seeds-missed-a-branch.md) The seeds with five voters missed a branch by chance
+- [880](bugs/7880-queue-is-read-too-slowly.md) A busy group's queue is read more slowly than it grows
+- [890](bugs/7890-gateways-share-a-hot-item-unevenly.md) One gateway refused the transactions of a hot item that the others served quickly
+- [895](bugs/7895-status-trusts-a-half-open-connection.md) `status` reported running nodes as down after a partition
+- [896](bugs/7896-exchange-never-ends.md) An exchange of voters never ended
+- [900](bugs/7900-local-index-fetches-after-large-items.md) A Query of a local index failed after large items
+- [901](bugs/7901-first-records-out-of-commit-order.md) The first records of a new stream were out of commit order
+- [902](bugs/7902-healthy-shard-withholds-records.md) A healthy shard withheld its earlier records
+- [905](bugs/7905-restore-omits-live-tokens.md) A restore omitted live tokens after an outage
+- [906](bugs/7906-restriction-after-other-text.md) A restriction after other text on its line gave an admin key
+- [907](bugs/7907-trailing-slash-drops-the-encryption.md) A trailing slash dropped the KMS key and the retention
+- [908](bugs/7908-restore-after-a-rollback-gives-the-undone-state.md) A default restore gave the undone state of a rollback without a warning
+- [909](bugs/7909-restore-drops-the-warm-throughput-of-an-index.md) A restore dropped an index's own warm throughput
+- [910](bugs/7910-restarts-between-two-outages-leave-a-gap.md) Restarts between two outages make the served seconds a gap of the backup

@@ -30,3 +30,19 @@ No rate differs by more than the runs do. **With an index and a stream, the tail
 The cause is not traced, and no run measured that workload below saturation. The fixes stay, because the earlier build could exceed its memory and crash in a loop.
 
 The cause was found later, and is [bug 880](../bugs/7880-queue-is-read-too-slowly.md).
+
+## After the fix of the tail
+
+The cause was [bug 880](../bugs/7880-queue-is-read-too-slowly.md). The same commands ran on a third VM, with four threads in the generator. The host delayed the CPUs for 1.1 and 2.2 s in the last pair, and otherwise for under 0.2 s.
+
+| Thousand item writes/s | 55ccdd2c, before | 0595cc0d |
+| --- | --- | --- |
+| `purlane` | 52.1, 49.3, 43.9 | 49.3, 49.4, 44.7 |
+| `purlane` with an index and a stream | 18.1, 26.6, 19.5 | 22.7, 23.2, 19.1 |
+| Its p99 in the median second, ms | 249, 32, 49 | 41, 42, 53 |
+| Its p99 in the worst second, ms | 1,049, 360, 492 | 53, 70, 63 |
+| Its failed calls | 86, 0, 0 | 0, 0, 0 |
+| Thousand records that the consumer read during the run | 97, 94, 0 | 222, 219, 182 |
+| `hot-item` | 113, 103, 75 | **104, 100, 70** |
+
+The worst second is better in all three pairs, and the stream keeps up. The earlier build's best rate came from leaving its deliveries for later. `hot-item` is 3 to 8% lower in all three pairs, which is less than the runs differ.
