@@ -13,6 +13,9 @@
 
 Other entries have [a ticket's protected table](7716-restore-names-expired-times.md) and [the chart's zone names](7580-chart-mangles-zone-names.md).
 
-**Checked.** The new `keygen` and `openssl` commands were run. The changed procedures have not been followed on a cluster.
+**Checked.** A later independent test followed these on nodes: the deletion of a ticket's table, a lost disk, a new cluster key, a new `proxy.pem` behind the shipped HAProxy, and the tags of a cutover.
+It found that the rollback of all disks and the recovery of a group omitted the repeated `backup start`, which both now have.
 
-**What remains.** No alert covers the expiry of `proxy.pem`. Two faulty messages of the same test were not examined: `status --wait-healthy` does not name a blocked drain, and `bench viral` says `over the limits` without naming one.
+**Two messages.** `status --wait-healthy` now names a blocked drain or repair (`test_wait_for_health_names_a_blocked_drain`), and a step of `bench` names the limits that it exceeds (`test_verdict_names_the_exceeded_limits`).
+
+**What remains.** No alert covers the expiry of `proxy.pem`, because no node has that file. The guide says so.

@@ -63,8 +63,10 @@ fn check_health(client: &AdminClient) -> Result<()> {
         bail!("the node at {address} is in another cluster with the same --join addresses");
     }
     let group_count = status.under_replicated_group_count;
-    ensure!(group_count == 0, "{} under-replicated", format_count(group_count, "group is", "groups are"));
-    ensure!(health.is_fully_replicated, "the controller has not confirmed that every group is fully replicated");
+    let cause =
+        status.blocked_moves.first().map(|blocked_move| format!(". {}", blocked_move.message)).unwrap_or_default();
+    ensure!(group_count == 0, "{} under-replicated{cause}", format_count(group_count, "group is", "groups are"));
+    ensure!(health.is_fully_replicated, "the controller has not confirmed that every group is fully replicated{cause}");
     Ok(())
 }
 

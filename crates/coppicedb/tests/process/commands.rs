@@ -112,6 +112,24 @@ fn test_drained_node_can_be_removed() {
 }
 
 #[test]
+fn test_wait_for_health_names_a_blocked_drain() {
+    let sandbox = Sandbox::new();
+    let addresses = [0, 1, 2, 3].map(|index| format!("127.0.0.1:{}", sandbox.first_port + PEER_PORT_OFFSET + index));
+    let format_flags = |index: u16| format!("--join {} --zone zone-{}", addresses.join(","), index.min(2));
+    let _nodes = [0, 1, 2, 3].map(|index| sandbox.spawn_node(index, &format_flags(index)));
+    let url = sandbox.get_url(0);
+    wait_until("init succeeds", || sandbox.run_command(&format!("init --endpoint {url}")).status.success());
+    sandbox.expect_success(&format!("status --wait-healthy --wait-timeout 60 --endpoint {url}"));
+    let status = sandbox.query_json(&url, "status");
+    let node_id = &status["nodes"].as_array().unwrap().iter().find(|node| node["zone"] == "zone-0").unwrap()["id"];
+    sandbox.query_json(&url, &format!("admin drain-node {node_id}"));
+    wait_until("the wait names the drain", || {
+        let output = sandbox.run_command(&format!("status --wait-healthy --wait-timeout 0 --endpoint {url}"));
+        String::from_utf8_lossy(&output.stderr).contains(&format!("The drain of node {node_id} waits"))
+    });
+}
+
+#[test]
 fn test_bench_verifies_and_prints_json_summary() {
     let cluster = Cluster::start_default();
     let endpoints = cluster.nodes.iter().map(|node| node.api_url.as_str()).collect::<Vec<_>>().join(",");
