@@ -30,6 +30,6 @@ because it can be the time that a slow link takes for one item. The same import 
 
 The next independent test imported 12 MB of 40 KB items with a round trip of 200 ms in 93 s, against 11 s in 0.2.0, because a commit through a remote leader takes two round trips.
 The limit of that latency is therefore 500 ms, as with small chunks. In return, a slow link that takes up to 600 ms for one item can have two in its queue.
-`test_import_of_large_items_does_not_take_two_long_round_trips_for_congestion` covers it.
+`test_import_of_large_items_does_not_take_two_long_round_trips_for_congestion` covers it. That import then took 27 s, in one run of a debug build on a busy machine.
 
-**What remains.** If every item exceeds 32 KB and a commit takes over 600 ms, the window still holds one item. Below that it grows slowly, so such imports are slower than in 0.2.0. No command cancels a job. The window does not cover the reads of a backup.
+**What remains.** If every item exceeds 32 KB and a commit takes over 600 ms, the window still holds one item (`test_import_of_large_items_does_not_take_a_commit_of_700_ms_for_congestion`, an expected failure). Below that it grows slowly, so such imports are slower than in 0.2.0. No command cancels a job. The window does not cover the reads of a backup.

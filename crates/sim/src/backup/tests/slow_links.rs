@@ -69,16 +69,25 @@ fn test_import_of_large_items_does_not_take_a_long_round_trip_for_congestion() {
     });
 }
 
+fn check_large_items_overlap(propagation_delay: Duration) {
+    run_test(async move |check| {
+        let link = SlowLink { bytes_per_second: 1e9, propagation_delay, ..SlowLink::default() };
+        let (duration, _) = check.import_rows_over_link(link, 400, 40_000).await?;
+        ensure!(duration < 200 * propagation_delay, "the import is slow: duration={duration:?}");
+        Ok(())
+    });
+}
+
 /// A commit through a remote leader takes two round trips of 200 ms.
 #[test]
 fn test_import_of_large_items_does_not_take_two_long_round_trips_for_congestion() {
-    run_test(async |check| {
-        let propagation_delay = Duration::from_millis(400);
-        let link = SlowLink { bytes_per_second: 1e9, propagation_delay, ..SlowLink::default() };
-        let (duration, _) = check.import_rows_over_link(link, 400, 40_000).await?;
-        ensure!(duration < 200 * propagation_delay, "duration={duration:?}");
-        Ok(())
-    });
+    check_large_items_overlap(Duration::from_millis(400));
+}
+
+#[test]
+#[should_panic(expected = "the import is slow")]
+fn test_import_of_large_items_does_not_take_a_commit_of_700_ms_for_congestion() {
+    check_large_items_overlap(Duration::from_millis(700));
 }
 
 /// The link takes 200 ms for each row.
