@@ -77,7 +77,7 @@ impl Message {
     pub fn get_max_delay(&self) -> Duration {
         match self {
             Self::Router(RouterMessage::ReleaseMarkers(..)) => MAX_RELEASE_DELAY,
-            Self::Lineage(message) if matches!(**message, LineageMessage::Stamps { .. }) => MAX_STAMP_DELAY,
+            Self::Lineage(message) if message.is_periodic() => MAX_STAMP_DELAY,
             _ => Duration::ZERO,
         }
     }
@@ -88,7 +88,7 @@ impl<R: Serialize> Payload for Message<R> {
         match self {
             // Every request of a group waits for its Raft messages.
             Self::Replica(_) => TrafficClass::Immediate,
-            Self::Lineage(message) if !matches!(**message, LineageMessage::Stamps { .. }) => TrafficClass::Immediate,
+            Self::Lineage(message) if !message.is_periodic() => TrafficClass::Immediate,
             // A follower has a connection to its leader.
             Self::ReadFromFollower { .. } => TrafficClass::Direct,
             // The few fixed peers of gossip are worth a connection.

@@ -26,6 +26,8 @@ pub(super) struct RolledBackPeer {
     pub led_groups: Vec<Vec<NodeId>>,
     /// The nodes whose removal it knows. It can have been the only one to hear of that.
     pub removed_ids: Vec<NodeId>,
+    /// The process of each voter in `groups` that is not the first shard of its process.
+    pub process_ids: BTreeMap<NodeId, NodeId>,
     pub answered_at: MonotonicTime,
 }
 
@@ -54,6 +56,8 @@ pub(super) enum InquiryVerdict {
 pub(super) struct InquiryContext<'a> {
     pub now: MonotonicTime,
     pub map: &'a ClusterMap,
+    /// The processes of shards in the maps of the rolled-back peers. `map` can lack a shard that was retired since.
+    pub former_process_ids: BTreeMap<NodeId, NodeId>,
     pub lineage: &'a DiskLineage,
     pub own_id: NodeId,
     pub removed_ids: BTreeSet<NodeId>,
@@ -64,7 +68,8 @@ pub(super) struct InquiryContext<'a> {
 
 impl InquiryContext<'_> {
     fn get_process_id(&self, node_id: NodeId) -> NodeId {
-        self.map.nodes.get(&node_id).map_or(node_id, |node| node.process_id)
+        let process_id = self.map.nodes.get(&node_id).map(|node| &node.process_id);
+        process_id.or_else(|| self.former_process_ids.get(&node_id)).copied().unwrap_or(node_id)
     }
 
     fn list_processes(&self, node_ids: impl Iterator<Item = NodeId>) -> BTreeSet<NodeId> {
@@ -157,7 +162,9 @@ impl Inquiry {
         let has_answer = self.current_peers.iter().any(|id| context.can_check_peer(*id) && !is_rolled_back(id));
         let is_unchecked = |id: &NodeId| {
             let process_id = context.get_process_id(*id);
-            context.is_member(*id) && process_id != context.get_process_id(context.own_id) && !is_suspect(id)
+            (context.is_member(*id) || context.is_member(process_id))
+                && process_id != context.get_process_id(context.own_id)
+                && !is_suspect(id)
         };
         let unchecked_groups =
             groups.clone().filter(|voters| voters.iter().all(|id| is_suspect(id) || is_unchecked(id)));
@@ -207,6 +214,7 @@ mod tests {
                 groups: [[1, 2, 3], [id, 4, 5]].map(|voters| voters.map(NodeId).to_vec()).to_vec(),
                 led_groups: Vec::new(),
                 removed_ids: Vec::new(),
+                process_ids: BTreeMap::new(),
                 answered_at: now,
             };
             inquiry.rolled_back_peers.insert(NodeId(id), peer);
@@ -215,6 +223,7 @@ mod tests {
         inquiry.compute_verdict(&InquiryContext {
             now,
             map: &map,
+            former_process_ids: BTreeMap::new(),
             lineage: &lineage,
             own_id: NodeId(1),
             removed_ids: BTreeSet::new(),

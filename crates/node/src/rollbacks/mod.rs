@@ -5,6 +5,7 @@
 //! has shown the stamp, or each of its groups has a voter that was not rolled back. Its replicas send it only queries.
 //! The record with a stamp of that process precedes in the log whatever its messages change.
 
+mod distant_peers;
 mod inquiry;
 mod lineage;
 mod notices;
@@ -60,6 +61,8 @@ pub(crate) enum LineageMessage {
         groups: Vec<Vec<NodeId>>,
         led_groups: Vec<Vec<NodeId>>,
         removed_ids: Vec<NodeId>,
+        /// The process of each voter in `groups` that is not the first shard of its process.
+        process_ids: BTreeMap<NodeId, NodeId>,
         history_ids: Vec<u64>,
         is_lost_before_history: bool,
         /// The directory has the counter of `lost_stamp`, but its log ended before the sequence.
@@ -71,6 +74,15 @@ pub(crate) enum LineageMessage {
     Conflict(ConflictNotice),
     /// The sender has synced its log up to this sequence.
     SyncedSequence(u64),
+    /// Asks for [`Self::Stamps`], although the sender is in no group of the receiver.
+    GetStamps,
+}
+
+impl LineageMessage {
+    /// Returns whether the message belongs to the periodic exchange of stamps, and not to the check of a peer.
+    pub fn is_periodic(&self) -> bool {
+        matches!(self, Self::Stamps { .. } | Self::GetStamps)
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +97,8 @@ struct PeerSession {
     is_active: bool,
     /// A replica has sent it a message since then. A removed member gets some too.
     has_replica_output: bool,
+    /// It has sent [`LineageMessage::GetStamps`] since then.
+    has_requested_stamps: bool,
     /// The [`RollbackDetector::stamp_version`] that this process of the peer has got.
     announced_version: u64,
     /// The latest [`LineageMessage::SyncedSequence`] that the peer was sent.
@@ -114,6 +128,10 @@ pub(crate) struct RollbackDetector {
     is_confirmed: bool,
     /// Grows whenever an announcement would differ from the previous one.
     stamp_version: u64,
+    /// The nodes outside its groups with which this node exchanges stamps.
+    distant_peer_ids: Vec<NodeId>,
+    /// The version of the map from which those were selected.
+    selection_map_version: Option<u64>,
     next_tick: MonotonicTime,
     next_store: MonotonicTime,
     sessions: FxHashMap<NodeId, PeerSession>,
@@ -257,7 +275,7 @@ impl Node {
         let is_admitted =
             !detector.is_abandoned && (origin.is_admitted || detector.sessions.get(&node_id).is_some_and(has_admitted));
         let message = match message {
-            Message::Lineage(message) if is_admitted || !matches!(*message, LineageMessage::Stamps { .. }) => {
+            Message::Lineage(message) if is_admitted || !message.is_periodic() => {
                 if matches!(origin.sender, Sender::Member(_)) {
                     self.handle_lineage_message(node_id, origin.incarnation, *message);
                 }
@@ -324,6 +342,7 @@ impl Node {
                     }
                 }
             }
+            LineageMessage::GetStamps => detector.sessions.entry(node_id).or_default().has_requested_stamps = true,
             LineageMessage::Query(stamp) if detector.lineage.contains_stamp(&stamp) => {
                 detector.unanswered_peers.insert(node_id);
             }
@@ -345,11 +364,14 @@ impl Node {
                     .map(|status| status.voters)
                     .collect();
                 let removed_ids = self.agent.iterate_removed_nodes().collect();
+                let voters = groups.iter().flatten().map(|&id| (id, self.map.get_process_id(id)));
+                let process_ids = voters.filter(|(id, process_id)| id != process_id).collect();
                 let answer = LineageMessage::RolledBack {
                     lost_stamp,
                     groups,
                     led_groups,
                     removed_ids,
+                    process_ids,
                     history_ids,
                     is_lost_before_history,
                     lacks_only_sequence,
@@ -365,6 +387,7 @@ impl Node {
                 groups,
                 led_groups,
                 removed_ids,
+                process_ids,
                 history_ids,
                 is_lost_before_history,
                 lacks_only_sequence,
@@ -388,6 +411,7 @@ impl Node {
                     groups,
                     led_groups,
                     removed_ids,
+                    process_ids,
                     answered_at: self.now,
                 };
                 self.handle_rolled_back_peer(node_id, peer);
@@ -461,9 +485,12 @@ impl Node {
     }
 
     fn create_inquiry_context(&self) -> InquiryContext<'_> {
+        let rolled_back_peers =
+            self.peers.rollbacks.inquiry.iter().flat_map(|inquiry| inquiry.rolled_back_peers.values());
         InquiryContext {
             now: self.now,
             map: &self.map,
+            former_process_ids: rolled_back_peers.flat_map(|peer| peer.process_ids.clone()).collect(),
             lineage: &self.peers.rollbacks.lineage,
             own_id: self.get_node_id(),
             replica_peers: self.host.list_replica_peers(),
@@ -556,6 +583,7 @@ impl Node {
         if self.now >= detector.next_store {
             detector.next_store = self.now + STORE_INTERVAL;
             self.store_lineage();
+            self.request_distant_stamps();
             self.send_conflict_notices();
             self.publish_rollback_conflicts();
         }

@@ -58,7 +58,7 @@ impl Node {
         }
     }
 
-    /// Sends the stamps to each peer of this node's replicas that is up and lacks them.
+    /// Sends the stamps to each peer of this node's replicas, and each distant peer, that is up and lacks them.
     pub(super) fn announce_stamps(&mut self) {
         let detector = &mut self.peers.rollbacks;
         let Some(own_stamp) = detector.synced_stamp.clone() else { return };
@@ -82,13 +82,18 @@ impl Node {
         for (node_id, receiver_incarnation) in receivers {
             let session = detector.sessions.entry(node_id).or_default();
             session.is_active = false;
-            if !std::mem::take(&mut session.has_replica_output) && !peer_ids.contains(&node_id) {
+            let is_replica_peer = std::mem::take(&mut session.has_replica_output) || peer_ids.contains(&node_id);
+            let is_distant_peer =
+                std::mem::take(&mut session.has_requested_stamps) || detector.distant_peer_ids.contains(&node_id);
+            if !is_replica_peer && !is_distant_peer {
                 continue;
             }
             session.announced_version = detector.stamp_version;
             messages.push((node_id, LineageMessage::Stamps { receiver_incarnation, stamps: stamps.clone() }));
             let stored_counter = detector.lineage.get_peer_stamp(node_id).map(|stamp| stamp.counter);
-            if let Some(lost_counter) = session.repaired_counter.filter(|&counter| Some(counter) >= stored_counter) {
+            if let Some(lost_counter) = session.repaired_counter.filter(|&counter| Some(counter) >= stored_counter)
+                && is_replica_peer
+            {
                 messages.push((node_id, LineageMessage::Repaired { lost_counter }));
             }
         }

@@ -3,6 +3,7 @@
 use crate::*;
 use coppicedb_controller::HistoryConflictKind;
 use coppicedb_node::{DeclaredHistory, Node, NodeConfig};
+use coppicedb_protocol::format_shard_address;
 use coppicedb_storage::memory::DiskImage;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -13,9 +14,7 @@ const HISTORY: DeclaredHistory = DeclaredHistory { id: 1, accepts_mixed_disks: f
 /// Returns a cluster whose tables have the value 0, and the images of its running nodes.
 fn create_cluster_with_images(node_count: usize, seed: u64) -> (Cluster, Vec<Table>, Vec<DiskImage>) {
     let mut cluster = Cluster::bootstrap_cluster(node_count, seed, |_, _| {});
-    let create_table = |index| Table::create_dated_table(&mut cluster, &format!("table{index}"), Duration::ZERO);
-    let tables: Vec<_> = (0..16).map(create_table).collect();
-    write_value(&mut cluster, &tables, 0, 0);
+    let tables = create_tables(&mut cluster);
     let images = cluster.disks.iter().map(|disk| disk.create_image()).collect();
     (cluster, tables, images)
 }
@@ -778,5 +777,158 @@ fn test_machine_that_is_restored_with_its_memory_rejoins_once_a_peer_has_a_later
         cluster.start_node(current_index);
         cluster.advance_time(10 * SECOND);
         assert_all_nodes_serve(&mut cluster, &tables[..1], 1);
+    }
+}
+
+fn create_tables(cluster: &mut Cluster) -> Vec<Table> {
+    let create_table = |index| Table::create_dated_table(cluster, &format!("table{index}"), Duration::ZERO);
+    let tables: Vec<_> = (0..16).map(create_table).collect();
+    write_value(cluster, &tables, 0, 0);
+    tables
+}
+
+/// Returns the indexes of the members of each group.
+fn list_group_indexes(cluster: &mut Cluster) -> Vec<Vec<usize>> {
+    let group_ids = Vec::from_iter(cluster.get_node(0).get_map().groups.keys().copied());
+    let list_indexes = |group_id| {
+        let members = cluster.iterate_nodes().filter(|(_, node)| node.get_replica_host().has_replica(group_id));
+        members.map(|(index, _)| index).collect()
+    };
+    group_ids.into_iter().map(list_indexes).collect()
+}
+
+/// Returns a cluster of six nodes and a drained one, and the indexes of two sets of three that have no common group. The
+/// first set has the controller.
+fn create_cluster_with_isolated_sets() -> (Cluster, [Vec<usize>; 2]) {
+    let create_cluster = |seed| {
+        let mut cluster = Cluster::bootstrap_cluster(NODE_COUNT, seed, |index, config| {
+            (config.machine, config.settings.groups_per_thread) = (format!("host{}", index % 3), 1);
+        });
+        let node_id = cluster.get_node(2).get_node_id();
+        cluster.execute_admin_request(0, AdminRequest::DrainNode { node_id }).unwrap();
+        cluster.add_node_with_config(NodeConfig {
+            peer_address: create_address(NODE_COUNT),
+            ..cluster.configs[2].clone()
+        });
+        cluster.advance_time(10 * SECOND);
+        let groups = list_group_indexes(&mut cluster);
+        let other_set = groups.iter().find(|group| group.iter().all(|index| !groups[0].contains(index)))?;
+        let sets = [groups[0].clone(), other_set.clone()];
+        groups.iter().all(|group| sets.contains(group)).then_some((cluster, sets))
+    };
+    (0..100).find_map(create_cluster).expect("no seed gives two isolated sets")
+}
+
+#[test]
+fn test_omitted_node_whose_peers_have_no_other_group_notices_the_rollback() {
+    for (set_index, keeps_running) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut cluster, sets) = create_cluster_with_isolated_sets();
+        let tables = create_tables(&mut cluster);
+        let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+        write_value(&mut cluster, &tables, 0, 1);
+        let omitted_index = sets[set_index][0];
+        let indexes: Vec<_> = (0..images.len()).filter(|&index| index != omitted_index).collect();
+        if !keeps_running {
+            indexes.iter().for_each(|&index| cluster.crash_node(index));
+            cluster.crash_node(omitted_index);
+            cluster.start_node(omitted_index);
+        }
+        restore_nodes(&mut cluster, &images, &indexes, SECOND);
+        cluster.advance_time(10 * SECOND);
+        (0..images.len()).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0));
+        assert!(
+            cluster.get_node(omitted_index).has_rollback_conflict(),
+            "set_index={set_index}, keeps_running={keeps_running}"
+        );
+
+        restore_nodes(&mut cluster, &images, &[omitted_index], 15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+#[test]
+fn test_two_old_disks_of_an_isolated_set_are_repaired() {
+    let (mut cluster, [_, isolated_indexes]) = create_cluster_with_isolated_sets();
+    let tables = create_tables(&mut cluster);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    for (value, indexes) in (1..).zip([&isolated_indexes[..2], &isolated_indexes[1..]]) {
+        write_value(&mut cluster, &tables, 0, value);
+        restore_nodes(&mut cluster, &images, indexes, Duration::ZERO);
+        cluster.advance_time(15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, value);
+    }
+}
+
+#[test]
+fn test_rollback_of_only_an_isolated_set_serves_no_old_value() {
+    let (mut cluster, [_, isolated_indexes]) = create_cluster_with_isolated_sets();
+    let tables = create_tables(&mut cluster);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    write_value(&mut cluster, &tables, 0, 1);
+    restore_nodes(&mut cluster, &images, &isolated_indexes, Duration::ZERO);
+    cluster.advance_time(10 * SECOND);
+    (0..images.len()).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 0), 0));
+    assert!(isolated_indexes.iter().all(|&index| cluster.get_node(index).has_rollback_conflict()));
+}
+
+/// The first shard of each process has this index or a lower one.
+const LAST_PROCESS_INDEX: usize = 3;
+
+/// Returns a cluster of four processes, of which the first three have three shards. Each group has the last process or a
+/// further shard.
+fn create_cluster_with_shards() -> Cluster {
+    let create_cluster = |seed| {
+        let mut cluster = Cluster::start_waiting_nodes(LAST_PROCESS_INDEX + 1, seed, |_, config| {
+            config.settings.groups_per_thread = 1
+        });
+        for (index, shard_index) in (0..LAST_PROCESS_INDEX).flat_map(|index| [(index, 1), (index, 2)]) {
+            let mut config = cluster.configs[index].clone();
+            config.peer_address = format_shard_address(&config.peer_address, shard_index);
+            (config.process_id, config.shard_index) = (Some(cluster.get_node(index).get_node_id()), shard_index.into());
+            cluster.add_node_with_config(config);
+        }
+        cluster.run_init();
+        (!list_group_indexes(&mut cluster).contains(&vec![0, 1, 2])).then_some(cluster)
+    };
+    (0..100).find_map(create_cluster).expect("every seed gives a group of the first shards")
+}
+
+/// Moves the replicas off the further shards, stops those, and waits until the map lacks them.
+fn retire_further_shards(cluster: &mut Cluster) {
+    for index in LAST_PROCESS_INDEX + 1..cluster.configs.len() {
+        cluster.crash_node(index);
+        cluster.configs[index].is_gateway_only = true;
+        cluster.start_node(index);
+        cluster.poll_until(|cluster| !cluster.get_node(index).get_replica_host().has_replicas());
+        cluster.crash_node(index);
+        cluster.configs[index].is_gateway_only = false;
+    }
+    cluster.poll_until(|cluster| cluster.get_node(LAST_PROCESS_INDEX).get_map().nodes.len() == LAST_PROCESS_INDEX + 1);
+}
+
+#[test]
+fn test_shard_that_was_retired_after_the_snapshots_hides_no_rollback() {
+    let mut cluster = create_cluster_with_shards();
+    let tables = create_tables(&mut cluster);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    retire_further_shards(&mut cluster);
+    write_value(&mut cluster, &tables, 0, 1);
+    let indexes: Vec<_> = (0..images.len()).filter(|&index| index != LAST_PROCESS_INDEX).collect();
+    restore_nodes(&mut cluster, &images, &indexes, SECOND / 10);
+    cluster.advance_time(15 * SECOND);
+    (0..images.len()).for_each(|index| assert_eq!(count_tables_with_value(&mut cluster, &tables, index, 1), 0));
+    assert!(cluster.get_node(LAST_PROCESS_INDEX).has_rollback_conflict());
+}
+
+#[test]
+fn test_old_disks_that_name_retired_shards_are_repaired() {
+    let mut cluster = create_cluster_with_shards();
+    let tables = create_tables(&mut cluster);
+    let images: Vec<_> = cluster.disks.iter().map(|disk| disk.create_image()).collect();
+    retire_further_shards(&mut cluster);
+    write_value(&mut cluster, &tables, 0, 1);
+    for index in 0..LAST_PROCESS_INDEX {
+        restore_nodes(&mut cluster, &images, &[index], 20 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 1);
     }
 }
