@@ -31,6 +31,7 @@ One node with `--memory 768MB` and keys had 2,500 stalled connections. This is t
 | A whole ClientHello | The same address | Over 12 s | Over 12 s |
 
 **Cost.** Each new TLS connection has one more system call, and the addresses take 512 KB. The memory bound is unchanged, so an address that has not signed yet has half of the TLS tickets, where it had three quarters.
+In the independent test, 140 kept-alive health checks from one such address took 10 s with `--memory 256MB`, where 180 had taken under 1 s. None failed.
 
 **What remains** is the last row, and the same flood from the class of an address that has not signed, such as that of a load balancer's health check. It takes more than one connection for each 1.5 MB of `--memory`.
 After its ClientHello, such a connection sends what a client in a burst sends for seconds: nothing. A shorter lifetime would therefore bring back bug 156. Charging a stalled handshake less than 96 KB would only raise the size of the flood, and was not built.

@@ -41,3 +41,6 @@ A filter on a local index also differs deliberately: it reads the table, as the 
 `test_scan_filter_sees_no_attribute_that_a_global_index_does_not_project`, `test_empty_index_key_invalidates_a_transaction_unless_its_token_has_committed`,
 `test_only_the_index_of_a_provisioned_table_has_a_throughput`, `test_batch_cannot_mix_parameter_styles_across_tables` and `test_each_iterator_type_starts_at_its_record`.
 The first test, and `test_invalid_index_keys_are_refused`, had each asserted one of the differences.
+
+**A fault of that fix.** Its independent test found that an update which keeps an old item's empty index key, and is valid, got `ValidationException` whenever its condition was false. That ends a loop of optimistic locking.
+An update now gets that error only if its leader has rejected it as invalid (`test_update_that_keeps_an_empty_index_key_reports_its_false_condition`).

@@ -221,6 +221,25 @@ def test_empty_index_key_invalidates_a_transaction_unless_its_token_has_committe
         client.transact_write_items(TransactItems=[{"Put": put | {"ConditionExpression": "attribute_exists(note)"}}])
 
 
+def test_update_that_keeps_an_empty_index_key_reports_its_false_condition(client: Any, table: str) -> None:
+    item = build_item("ada", 1, kind="")
+    client.put_item(TableName=table, Item=item)
+    add_index(client, table, build_index("by_kind", ["kind"], []))
+    update = {
+        "TableName": table,
+        "Key": build_item("ada", 1),
+        "UpdateExpression": "SET kind = :kind",
+        "ExpressionAttributeValues": {":kind": item["kind"]},
+    }
+    client.transact_write_items(TransactItems=[{"Update": update}])
+    with expect_error("TransactionCanceledException", "ConditionalCheckFailed"):
+        client.transact_write_items(
+            TransactItems=[{"Update": update | {"ConditionExpression": "attribute_exists(note)"}}]
+        )
+    with expect_error("ValidationException", "empty string value. IndexName: by_kind"):
+        client.transact_write_items(TransactItems=[{"Update": update | {"Key": build_item("ada", 2)}}])
+
+
 def test_scan_filter_sees_no_attribute_that_a_global_index_does_not_project(client: Any, market: str) -> None:
     client.put_item(TableName=market, Item=build_item("ada", 1, kind="sword", price=1, note="n"))
     entries = read_pages(client, "scan", market, "by_price", FilterExpression="attribute_not_exists(note)")

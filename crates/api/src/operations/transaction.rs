@@ -118,8 +118,23 @@ fn reject_empty_index_keys(indexes: &[IndexRecord], write: &WriteKind) -> Result
 struct Actions {
     writes: Vec<ItemWrite>,
     digest: u128,
-    /// The table name and the write of the first action that gives a key attribute of an index an empty value.
-    empty_index_key: Option<Box<(String, WriteKind)>>,
+    empty_index_key: Option<Box<EmptyIndexKey>>,
+}
+
+/// The first action that gives a key attribute of an index an empty value.
+struct EmptyIndexKey {
+    action_index: usize,
+    table_name: String,
+    write: WriteKind,
+}
+
+impl EmptyIndexKey {
+    /// An update is valid if it keeps the empty value of an item from before the index, which only its leader knows.
+    fn is_invalid(&self, rejections: &[Option<WriteRejection>]) -> bool {
+        let rejection = rejections.get(self.action_index).and_then(Option::as_ref);
+        matches!(self.write, WriteKind::Put(_))
+            || rejection.is_some_and(|rejection| matches!(rejection.failure, WriteFailure::Invalid(_)))
+    }
 }
 
 /// The actions whose keys do not fit their tables. They cancel the transaction before any condition is evaluated.
@@ -188,8 +203,8 @@ impl<B: Backend> Call<'_, B> {
                 Ok(())
             }
             ClientResponse::Transaction(TransactionResult::Canceled(rejections)) => {
-                if let Some(action) = empty_index_key {
-                    Box::pin(self.report_empty_index_key(&action.0, &action.1)).await?;
+                if let Some(action) = empty_index_key.filter(|action| action.is_invalid(&rejections)) {
+                    Box::pin(self.report_empty_index_key(&action.table_name, &action.write)).await?;
                 }
                 let items = rejections.iter().flatten().flat_map(|rejection| &rejection.item);
                 self.server.admit_response(items.map(|item| item.get_size_bytes()).sum()).await?;
@@ -239,7 +254,11 @@ impl<B: Backend> Call<'_, B> {
                 }
             };
             if empty_index_key.is_none() && reject_empty_index_keys(&table.indexes, &write.action.kind).is_err() {
-                empty_index_key = Some(Box::new((table.name.clone(), write.action.kind.clone())));
+                empty_index_key = Some(Box::new(EmptyIndexKey {
+                    action_index: index,
+                    table_name: table.name.clone(),
+                    write: write.action.kind.clone(),
+                }));
             }
             let size_bytes = get_payload_size(&write);
             total_bytes += size_bytes + write.action.condition.as_ref().map_or(0, Condition::get_size_bytes);
