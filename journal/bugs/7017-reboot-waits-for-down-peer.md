@@ -28,3 +28,5 @@ The wait after a power loss remains, for the reason above.
 
 **Tests.** In `crates/node/tests/cluster/reboots.rs`: `test_awaited_node_that_answers_without_its_replicas_can_be_removed`, `test_group_serves_after_a_reboot_while_a_peer_is_down` and
 `test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_trusted`. The second was expected to fail while its reboot was a power loss, which no design can pass. It now stops the node cleanly, and the third keeps the power loss.
+
+`test_group_serves_after_a_power_loss_while_a_peer_is_down_without_an_operator` shows the wait that remains, and is expected to fail.

@@ -65,4 +65,6 @@ The released types of the admin API cannot gain a field, so the new flags use th
 **What remains.** Manifests before version 4 have no bounds, and keep their warning. The separation of two unordered points' bounds trusts their wall clocks to 2 s.
 
 **Tests.** Five tests of `points.rs` restore a second that is not ordered on purpose, and now pass the flag, as do the process tests, whose seconds a busy machine can leave unordered.
-The refusal has the last three of `order.rs`. Random simulations first restore with default flags, and check the real-time order of every second that is accepted.
+The refusal has three tests in `order.rs`. Random simulations first restore with default flags, and check the real-time order of every second that is accepted.
+
+`test_second_among_writes_is_restored_with_default_flags_although_leaders_answer_slowly` shows the refusal that slow leaders cause, and is expected to fail. [Entry 1390](../decisions/1390-review-of-relaxed-checks.md) reviews the tests that pass the flag.

@@ -49,3 +49,5 @@ Both new tests fail without the fix. On five real nodes with two down, four tabl
 While a group of the table is unavailable, UpdateTable of an index fails after 5 s although it applies, so an application that repeats it with a new id is told that the index exists, or does not.
 
 **What remains.** The request is a message of format version 10. Until an upgrade from 0.2.0 is finalized, UpdateTable succeeds after 2 s with the status `UPDATING`.
+
+`test_index_change_fails_without_an_owner_of_the_table_before_an_upgrade_is_finalized` shows that, and is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** The next 60 seeds destroyed 6 machines. At that rate, about one change to the nodes in five fails the test.
 
 **Fix.** The test runs the same 15 seeds and requires the same branches. While one is missing, it runs 15 further seeds, up to 75, each of which must pass too. No seed's faults or checks have changed.
+
+[An independent review](../decisions/1390-review-of-relaxed-checks.md#further-seeds-with-five-voters) accepted that.

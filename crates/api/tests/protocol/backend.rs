@@ -25,6 +25,8 @@ pub struct MemoryBackend {
     pub checks_token_first: Cell<bool>,
     /// The owner of the upper half of each table confirms no change of its indexes.
     pub is_second_owner_unavailable: Cell<bool>,
+    /// The cluster's format version, or `None` for the latest.
+    pub format_version: Cell<Option<u32>>,
     pub latency: Cell<Duration>,
 }
 
@@ -209,6 +211,10 @@ impl Backend for MemoryBackend {
 
     fn get_cluster_map(&self) -> Arc<ClusterMap> {
         Arc::new(self.stale_map.borrow().clone().unwrap_or_else(|| self.catalog.borrow().clone()))
+    }
+
+    fn is_format_version_active(&self, version: u32) -> bool {
+        self.format_version.get().is_none_or(|active_version| version <= active_version)
     }
 
     /// A request that takes at most a second has already reached its leader.

@@ -244,3 +244,22 @@ fn test_index_change_succeeds_only_if_every_owner_of_the_table_confirms_it() {
         }
     });
 }
+
+/// Format version 9 has no message by which an owner confirms a change.
+#[test]
+#[should_panic(expected = "known issue 703")]
+fn test_index_change_fails_without_an_owner_of_the_table_before_an_upgrade_is_finalized() {
+    run_test(async {
+        let fixture = Fixture::start_with_table().await;
+        fixture.format_version.set(Some(9));
+        fixture.freeze_map();
+        fixture.is_second_owner_unavailable.set(true);
+        let definitions = json!([{ "AttributeName": "price", "AttributeType": "N" }]);
+        let key_schema = json!([{ "AttributeName": "price", "KeyType": "HASH" }]);
+        let creation = json!({ "Create": { "IndexName": "offers", "KeySchema": key_schema, "Projection": { "ProjectionType": "ALL" } } });
+        let input = json!({ "AttributeDefinitions": definitions, "GlobalSecondaryIndexUpdates": [creation] });
+        let response = fixture.call_table("UpdateTable", input).await;
+        assert_ne!(response.status, 200, "known issue 703");
+        response.assert_error("InternalServerError", "is stored, but a group has not confirmed it");
+    });
+}

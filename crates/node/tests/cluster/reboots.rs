@@ -286,6 +286,18 @@ fn test_group_serves_after_a_power_loss_while_a_peer_is_down_once_the_disk_is_tr
     table.assert_values(&mut cluster, 2, 0..1, 1);
 }
 
+/// Nodes 0 and 1 have the same state as if node 1 had returned to a copy that lacks a write of nodes 1 and 2.
+#[test]
+#[should_panic(expected = "stated limit 17")]
+fn test_group_serves_after_a_power_loss_while_a_peer_is_down_without_an_operator() {
+    let (mut cluster, table) = create_cluster_with_down_node();
+    table.assert_values(&mut cluster, 0, 0..1, 1);
+    reboot_node(&mut cluster, 1);
+    cluster.advance_time(60 * SECOND);
+    let result = read_item(&mut cluster, &table, 0);
+    assert!(result.is_ok(), "stated limit 17: result={result:?}");
+}
+
 /// Returns node 1 and its restart marker to a time before a write that only nodes 0 and 1 have, as the restore of a
 /// virtual machine with its memory does. The nodes in `down_indexes` stop just before.
 fn restore_machine_with_memory(down_indexes: &[usize]) -> (Cluster, Table) {

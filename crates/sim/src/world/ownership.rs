@@ -43,6 +43,7 @@ impl World {
 
     /// Returns the longest time for which the rate limit can delay the migrations that are in progress.
     pub fn estimate_copy_duration(&self) -> std::time::Duration {
+        // A leader's pacer may slow a copy by this factor.
         const SLOWDOWN_FACTOR: u64 = 4;
         let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
         let leaders = processes.flat_map(Process::iterate_nodes).flat_map(Node::iterate_partition_leaders);

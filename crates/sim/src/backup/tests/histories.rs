@@ -417,7 +417,7 @@ fn test_confirmation_after_a_key_rotation_covers_the_earlier_seconds_and_a_power
 
 /// Each coordinator waits for the standbys' points of the first outage, and is replaced before it stores its own.
 #[test]
-#[should_panic(expected = "are in gaps")]
+#[should_panic(expected = "known issue 910")]
 fn test_seconds_of_rolling_restarts_between_two_outages_are_restorable() {
     run_test(async |check| {
         let stop_process = |index| check.simulation.get_world().stop_process(index, Termination::Crash);
@@ -440,7 +440,7 @@ fn test_seconds_of_rolling_restarts_between_two_outages_are_restorable() {
         interrupt_cluster().await;
         let gaps = check.wait_until_archived().await?.gaps;
         served_seconds.retain(|second| gaps.iter().any(|gap| (gap.start..=gap.end).contains(second)));
-        ensure!(served_seconds.len() <= 5, "served_seconds={served_seconds:?} are in gaps={gaps:?}");
+        ensure!(served_seconds.len() <= 5, "known issue 910: served_seconds={served_seconds:?} are in gaps={gaps:?}");
         Ok(())
     });
 }

@@ -148,6 +148,28 @@ fn test_latest_second_is_refused_if_it_is_unordered_and_follows_writes() {
     });
 }
 
+/// Every leader answers, but later than the half of [`MAX_WRITE_PAUSE`] for which the coordinator waits.
+#[test]
+#[should_panic(expected = "known issue 129")]
+fn test_second_among_writes_is_restored_with_default_flags_although_leaders_answer_slowly() {
+    let slow_down_network = |profile: &mut Profile| profile.network_latency = MAX_WRITE_PAUSE / 2;
+    run_test_with_profile(TEST_TIMEOUT, slow_down_network, async |check| {
+        let writes = Writes::default();
+        let writers = [check.start_writer("first", &writes).await?, check.start_writer("second", &writes).await?];
+        check.sleep_seconds(6).await;
+        let time = check.pass_second().await;
+        check.sleep_seconds(6).await;
+        drop(writers);
+        check.wait_until_archived().await?;
+        let result = check.start_restore(Some(time), "-copy").await;
+        let is_refused = result.as_ref().is_err_and(|error| error.to_string().contains("is not ordered"));
+        ensure!(!is_refused, "known issue 129: result={result:?}");
+        result?;
+        let timestamp = check.wait_for_job().await?.timestamp.context("the job has no timestamp")?;
+        check_real_time_order(&writes.borrow(), timestamp)
+    });
+}
+
 /// No second is ordered in a cluster of over 2,048 groups.
 #[test]
 fn test_unordered_second_is_accepted_if_its_tables_have_no_write_on_one_side() {

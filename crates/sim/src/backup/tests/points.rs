@@ -62,7 +62,10 @@ fn test_second_with_a_table_change_has_the_write_that_preceded_it() {
             }
             let gaps = check.wait_until_archived().await?.gaps;
             ensure!(gaps.is_empty(), "offset_ms={offset_ms} has left gaps={gaps:?}");
-            check.start_unordered_restore(time, "-copy").await?;
+            match offset_ms < 100 {
+                true => check.start_unordered_restore(time, "-copy").await?,
+                false => check.start_restore(Some(time), "-copy").await?,
+            }
             let job = check.wait_for_job().await?;
             ensure!(job.omitted_tables.is_empty() && job.is_order_unverified == (offset_ms < 100), "job={job:?}");
             let name = format!("{TABLE_NAME}-copy");
@@ -156,6 +159,7 @@ fn test_wrong_clock_of_the_coordinator_does_not_change_a_restored_second() {
             for bound_ms in [bounds.includes_writes_before_ms, bounds.excludes_writes_after_ms] {
                 ensure!(bound_ms.map(|bound_ms| bound_ms / 100) == Some(time * 10), "time={time} bounds={bounds:?}");
             }
+            ensure!(bounds.includes_writes_before_ms <= bounds.excludes_writes_after_ms, "bounds={bounds:?}");
             Ok(())
         });
     }
@@ -278,7 +282,12 @@ fn check_creation_during_controller_outage(delay_seconds: u64, restarts_all: boo
         machines[1 + restarted_count..].iter().for_each(|&index| simulation.get_world().start_process(index));
         simulation.wait_until_replicated(None).await;
         for (time, is_expected, may_be_uncertain) in times {
-            if let Err(error) = check.start_unordered_restore(time, &format!("-{time}")).await {
+            // No table has writes, so a certain second after the last creation needs no flag.
+            let result = match is_expected && !may_be_uncertain {
+                true => check.start_restore(Some(time), &format!("-{time}")).await,
+                false => check.start_unordered_restore(time, &format!("-{time}")).await,
+            };
+            if let Err(error) = result {
                 ensure!(may_be_uncertain, "time={time}, first_certain_time={first_certain_time}: {error}");
                 check.check_refusal(time, "a group did not answer").await?;
                 let accepted_times = parse_accepted_times(&error.to_string());

@@ -84,6 +84,7 @@ fn test_import_of_large_items_does_not_take_two_long_round_trips_for_congestion(
     check_large_items_overlap(Duration::from_millis(400));
 }
 
+/// This is known issue 860.
 #[test]
 #[should_panic(expected = "the import is slow")]
 fn test_import_of_large_items_does_not_take_a_commit_of_700_ms_for_congestion() {

@@ -285,6 +285,7 @@ fn test_token_of_a_group_whose_clock_lagged_keeps_its_lifetime() {
 }
 
 /// The archive does not show whether the token's group had a leader while the coordinator was cut off from it.
+/// This is known issue 905.
 #[test]
 #[should_panic(expected = "has keys=[1, 2], expected=[1, 2, 11]")]
 fn test_partition_does_not_extend_the_lifetime_of_an_earlier_token() {
@@ -539,7 +540,7 @@ fn test_restore_of_one_table_revives_no_token_from_before_a_recovery() {
     check_token_from_before_a_recovery_stays_expired(false);
 }
 
-/// Nothing distinguishes the time after the stop from an outage, so the token is loaded.
+/// Nothing distinguishes the time after the stop from an outage, so the token is loaded. This is known issue 905.
 #[test]
 #[should_panic(expected = "has keys=[2], expected=[2, 12]")]
 fn test_restore_of_one_table_revives_no_token_that_expired_while_the_backup_was_stopped() {
