@@ -41,3 +41,15 @@ Without evidence the reader starts where release 0.2.0 does, and so can get a ne
 
 **What remains.** Empty pages still come first if over 128 pages precede the time, which needs a lead of seconds on a busy shard, or a slow archive. No record is skipped. That and the needless error each have a test that is expected to fail.
 One record stands for all earlier ones. So if one leader's clock is over a minute ahead of the gateway's, the client's and another leader's, its earlier records are placed by their real age and not by their dates.
+
+## The oldest retained minute gets a needless error
+
+**Found by** the independent test of that fix, on real processes. After the clocks had been an hour ahead, with a retention period of 100 s, times that were 44 to 98 s old got `TrimmedDataAccessException`, also without an archive. This remains open.
+
+**Cause.** The sample that is a minute older than such a time has expired, so the reader's position is below the shard's header.
+
+**Failed attempt.** The reader started at the header whenever the header's time preceded the requested one. That ends the error, but the header has only the time of the last deleted record.
+If that record's leader had a slower clock than the leader of an earlier one, the reader skipped a deleted record of the requested time without an error. The attempt was therefore dropped.
+A sound fix needs the highest time of all deleted records in the header, and trimming reads only the last record that it deletes.
+
+**Tests.** `test_start_time_in_the_oldest_retained_minute_succeeds_although_sequences_are_a_day_ahead` is expected to fail. The attempt made it pass, and made `test_start_time_reports_an_expired_record_that_precedes_one_with_an_earlier_time` fail.

@@ -677,6 +677,34 @@ fn test_start_time_before_the_oldest_archived_record_succeeds_although_sequences
     assert_eq!(page, Ok(sequences[1..].to_vec()), "known issue 841");
 }
 
+/// Deletes the records with `expired_times` in milliseconds, which are then 320 s old, and keeps one that is 280 s old and
+/// has the time 50 s. Returns the first page from the time 40 s, and the sequence of that record.
+fn read_after_expired_records(expired_times: &[u64]) -> (StreamResult<Vec<u64>>, u64) {
+    let cluster = TestCluster::new(300);
+    let retained_sequence = SEQUENCE_LEAD + expired_times.len() as u64;
+    (SEQUENCE_LEAD..).zip(expired_times).for_each(|(sequence, &unix_ms)| cluster.add_record_at(sequence, unix_ms));
+    cluster.sample_for(40);
+    cluster.add_record_at(retained_sequence, 50_000);
+    cluster.sample_for(280);
+    cluster.trim_records();
+    assert_eq!(cluster.read_first_page(ShardStart::Oldest), Ok(vec![retained_sequence]));
+    (cluster.read_first_page(build_start(40_000, Some(290))), retained_sequence)
+}
+
+/// The header has only the time of the last deleted record, whose leader's clock can be behind that of another leader.
+#[test]
+fn test_start_time_reports_an_expired_record_that_precedes_one_with_an_earlier_time() {
+    assert_eq!(read_after_expired_records(&[45_000, 10_000]).0, Err(StreamError::Trimmed));
+}
+
+/// The stored state equals that of the previous test, so the reader cannot distinguish the two.
+#[test]
+#[should_panic(expected = "known issue 841")]
+fn test_start_time_in_the_oldest_retained_minute_succeeds_although_sequences_are_a_day_ahead() {
+    let (page, retained_sequence) = read_after_expired_records(&[10_000, 10_000]);
+    assert_eq!(page, Ok(vec![retained_sequence]), "known issue 841");
+}
+
 #[test]
 fn test_latest_position_of_an_ended_shard_waits_until_no_write_can_precede_its_end() {
     let cluster = TestCluster::new(3_600);

@@ -349,6 +349,60 @@ fn test_consistent_reads_go_on_while_a_transaction_on_another_table_is_in_doubt(
     });
 }
 
+/// Leaves an intent in the stream's table, and stops the group of its ledger key, which the stream does not need.
+async fn stop_ledger_group_of_intent(test: &OutageTest, requests_shards: bool) -> Result<()> {
+    let needed_ids = test.list_feed_owners();
+    let can_stop =
+        |table: &TableRecord| test.select_members([table.root_group_id].into(), needed_ids.clone()).is_some();
+    let remote_table = test.create_matching_table("remote", can_stop).await?;
+    let attempt = AttemptId { time: test.host.fetch_highest_sequence().await, node_id: test.host.get_node_id() };
+    let prepare = Prepare {
+        attempt,
+        priority: attempt,
+        ledger_key: ItemAddress::new(remote_table.id, 0, 0).build_key(),
+        ledger_write: None,
+        writes: vec![ItemAddress::new(test.table.id, ITEM_COUNT, 0).build_put(0, 0, None)],
+        read_lock_timeout: None,
+    };
+    let vote = test.host.call_group(test.table.root_group_id, GroupRequest::Prepare(prepare)).await;
+    ensure!(matches!(vote, Some(GroupResponse::Vote(Vote::Yes(_)))), "vote={vote:?}");
+    if requests_shards {
+        test.simulation.request_shards(TABLE_NAME).await?;
+    }
+    test.stop_group([remote_table.root_group_id].into(), needed_ids)?;
+    test.simulation.sleep_for(DETECTION_DELAY).await;
+    Ok(())
+}
+
+#[test]
+fn test_stream_goes_on_while_a_transaction_on_its_table_is_in_doubt() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        stop_ledger_group_of_intent(test, false).await?;
+        test.write_items(1).await?;
+        for shard in record_counts {
+            ensure!(test.wait_for_new_records(shard).await, "shard={shard:?} lacks new records");
+        }
+        Ok(())
+    });
+}
+
+/// A barrier waits for the earlier intents of its table, and the parent's watermarks stop until its end is known.
+#[test]
+#[should_panic(expected = "known issue 811")]
+fn test_stream_goes_on_if_its_resharding_begins_while_a_transaction_on_its_table_is_in_doubt() {
+    run_test(async |test| {
+        let record_counts = test.list_record_counts().await?;
+        stop_ledger_group_of_intent(test, true).await?;
+        test.write_items(1).await?;
+        let has_records = test.wait_for_new_records(record_counts[0]).await;
+        let has_end =
+            test.host.get_map().feeds.get_feed(test.stream.id).is_some_and(|feed| feed.get_end_sequence().is_some());
+        ensure!(has_end || has_records, "known issue 811: the parent neither ends nor shows new records");
+        Ok(())
+    });
+}
+
 /// A stream has one `delivered` for all its shards.
 #[test]
 #[should_panic(expected = "known issue 810")]
