@@ -39,7 +39,7 @@ In the other, a later rejoin took the fenced member's log as a vote floor, which
 
 Another idea was to skip fenced members in every later rejoin. That would have trusted the disk of a second rebooted node without anybody's word, so only the process that got the command skips them.
 
-One case is left. A holder that was cut off, but kept running, still has a token after its issuer was trusted without it. Until it learns of its removal, it would vouch for a copy of that disk from the stop. The same held after `remove-node`. Tokens now expire, which ends that case and bounds this one ([bug 844](../bugs/7844-removed-node-vouches-for-an-old-disk.md)).
+One case is left. A holder that was cut off, but kept running, still has a token after its issuer was trusted without it. Until it learns of its removal, it would vouch for a copy of that disk from the stop. The same holds after `remove-node`. Tokens now expire, which bounds both cases ([bug 844](../bugs/7844-removed-node-vouches-for-an-old-disk.md)).
 
 ## Measurement
 

@@ -39,8 +39,7 @@ pub struct ReplicaConfig {
     pub catch_up_bytes_per_second: u64,
     /// Bulk writes wait for a follower that lags by between 8 and 32 times this size. It must be positive.
     pub lag_step_bytes: usize,
-    /// The age after which only a holder that reaches the controller spends a resume token. A rejoin waits slightly longer
-    /// for a holder that was removed, so it must not be lower on the issuer than on the holder.
+    /// The age after which only a holder that reaches the controller spends a resume token.
     pub resume_token_lifetime: Duration,
 }
 

@@ -241,11 +241,6 @@ pub fn format_status(status: &ClusterStatus) -> String {
         text += "Start the awaited nodes, or declare one permanently lost with `coppice admin remove-node ID`. If a rebooted \
                  node certainly has its current disk, `coppice admin trust-disk ID` ends its wait.\n";
     }
-    let is_removed = |id: &NodeId| status.nodes.iter().any(|node| node.id == *id && node.state == NodeState::Removed);
-    if status.groups.iter().any(|group| group.waiting_for.iter().any(is_removed)) {
-        text += "A removed node is awaited until its resume tokens have expired, for at most 11 minutes after the start \
-                 of the rebooted node.\n";
-    }
     text
 }
 

@@ -437,6 +437,64 @@ fn test_omitted_node_with_the_same_history_name_undoes_no_rollback() {
     }
 }
 
+/// Rolls back all nodes but node 0 under a name. Node 0 runs without the name, is refused, and is stopped.
+fn create_cluster_with_refused_node(node_count: usize) -> (Cluster, Vec<Table>, Vec<DiskImage>) {
+    let (mut cluster, tables, images) = create_cluster_with_images(node_count, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    (0..node_count).for_each(|index| cluster.crash_node(index));
+    cluster.start_node(0);
+    cluster.advance_time(SECOND);
+    set_history(&mut cluster, 1);
+    restore_nodes(&mut cluster, &images, &Vec::from_iter(1..node_count), Duration::ZERO);
+    cluster.advance_time(5 * SECOND);
+    assert_eq!(list_conflicts(&mut cluster, 1), [("0".into(), HistoryConflictKind::Refused)]);
+    cluster.crash_node(0);
+    (cluster, tables, images)
+}
+
+#[test]
+#[should_panic(expected = "known issue 926")]
+fn test_refused_node_completes_the_rollback_with_its_snapshot_and_the_name() {
+    for (node_count, message) in [(4, "the control has failed"), (3, "known issue 926")] {
+        let (mut cluster, tables, images) = create_cluster_with_refused_node(node_count);
+        restore_nodes(&mut cluster, &images, &[0], 15 * SECOND);
+        assert_eq!(count_tables_with_value(&mut cluster, &tables, 1, 0), tables.len(), "{message}");
+    }
+}
+
+#[test]
+fn test_refused_node_of_three_completes_the_rollback_with_its_snapshot_and_no_name() {
+    for has_run_with_name in [false, true] {
+        let (mut cluster, tables, images) = create_cluster_with_refused_node(3);
+        if has_run_with_name {
+            restore_nodes(&mut cluster, &images, &[0], 5 * SECOND);
+        }
+        cluster.configs[0].history = None;
+        restore_nodes(&mut cluster, &images, &[0], 15 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+
+        cluster.crash_node(0);
+        set_history(&mut cluster, 1);
+        cluster.start_node(0);
+        cluster.advance_time(5 * SECOND);
+        assert_all_nodes_serve(&mut cluster, &tables, 0);
+    }
+}
+
+/// The two later nodes have each other's stamps with the name, as have the two restored ones in bug 926.
+#[test]
+fn test_two_omitted_nodes_of_three_with_the_same_history_name_undo_no_rollback() {
+    let (mut cluster, tables, images) = create_cluster_with_images(3, 1);
+    write_value(&mut cluster, &tables, 0, 1);
+    (0..3).for_each(|index| cluster.crash_node(index));
+    set_history(&mut cluster, 1);
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.advance_time(SECOND);
+    restore_nodes(&mut cluster, &images, &[0], 15 * SECOND);
+    assert_eq!(count_tables_with_value(&mut cluster, &tables, 0, 1), 0);
+    assert_eq!(list_conflicts(&mut cluster, 1), [("0".into(), HistoryConflictKind::RolledBack)]);
+}
+
 #[test]
 fn test_node_that_a_second_rollback_omits_stops_no_other() {
     for has_second_name in [false, true] {

@@ -180,29 +180,39 @@ fn create_cluster_with_held_token(node_count: usize) -> (Cluster, Table, [usize;
     (cluster, table, indexes.try_into().unwrap())
 }
 
-/// Cuts off node 0, which has the tokens of node 1, and removes it. Returns the disk of node 1 from its stop.
-fn remove_token_holder() -> (Cluster, Table, DiskImage) {
+/// Cuts off node 0, which has the tokens of node 1, and starts the others. Returns the disk of node 1 from its stop.
+fn isolate_token_holder() -> (Cluster, Table, DiskImage) {
     let (mut cluster, table, _) = create_cluster_with_held_token(3);
     let image = cluster.disks[1].create_image();
     cluster.isolate_node(0);
     cluster.disks[1].lose_power();
     (1..3).for_each(|index| cluster.start_node(index));
+    (cluster, table, image)
+}
+
+/// Also removes node 0.
+fn remove_token_holder() -> (Cluster, Table, DiskImage) {
+    let (mut cluster, table, image) = isolate_token_holder();
     let request = AdminRequest::RemoveNode { node_id: cluster.get_node(0).get_node_id() };
     (1..3)
         .for_each(|index| cluster.poll_until(|cluster| cluster.execute_admin_request(index, request.clone()).is_ok()));
     (cluster, table, image)
 }
 
-/// Acknowledges a write on nodes 1 and 2 as soon as they can, and returns node 1 to `image` beside node 0 only. Both then
-/// have the input of a reboot while node 2 is down. Returns whether they serve the value from before that write.
-fn serves_old_value_after_restore(cluster: &mut Cluster, table: &Table, image: &DiskImage) -> bool {
-    let deadline = cluster.now + TOKEN_LIFETIME + 10 * SECOND;
-    while read_item(cluster, table, 1).is_err() {
-        assert!(cluster.now < deadline, "nodes 1 and 2 do not serve");
-        cluster.advance_time(SECOND / 10);
-    }
+/// Acknowledges a write on nodes 1 and 2, and returns node 1 to `image` beside node 0 only. Both then have the input of a
+/// reboot while node 2 is down. Returns whether they serve the value from before that write.
+fn serves_old_value_after_restore(
+    cluster: &mut Cluster,
+    table: &Table,
+    image: &DiskImage,
+    is_holder_restarted: bool,
+) -> bool {
     table.put_items(cluster, 1, 0..1, 2);
     (1..3).for_each(|index| cluster.crash_node(index));
+    if is_holder_restarted {
+        cluster.crash_node(0);
+        cluster.start_node(0);
+    }
     cluster.queued_frames.clear();
     cluster.heal_network();
     cluster.disks[1].restore_image(image);
@@ -218,28 +228,38 @@ fn trust_disk(cluster: &mut Cluster, index: usize) {
 }
 
 #[test]
+#[should_panic(expected = "stated limit 844")]
 fn test_removed_node_vouches_for_no_old_disk() {
-    let (mut cluster, table, image) = remove_token_holder();
-    assert!(!serves_old_value_after_restore(&mut cluster, &table, &image));
+    for (is_holder_restarted, message) in [(true, "the control has failed"), (false, "stated limit 844")] {
+        let (mut cluster, table, image) = remove_token_holder();
+        cluster.advance_time(10 * SECOND);
+        assert!(!serves_old_value_after_restore(&mut cluster, &table, &image, is_holder_restarted), "{message}");
+    }
 }
 
 #[test]
-fn test_trusted_disk_does_not_wait_for_a_removed_token_holder() {
-    let (mut cluster, table, _) = remove_token_holder();
-    trust_disk(&mut cluster, 1);
-    cluster.advance_time(3 * SECOND);
-    table.assert_values(&mut cluster, 1, 0..1, 1);
+fn test_removed_node_spends_no_expired_token() {
+    let (mut cluster, table, image) = remove_token_holder();
+    cluster.advance_time(TOKEN_LIFETIME);
+    assert!(!serves_old_value_after_restore(&mut cluster, &table, &image, false));
 }
 
-/// The operator has ended the wait, so the holder's token is still valid unless `delay` exceeds its lifetime.
+#[test]
+fn test_rejoin_does_not_wait_for_a_removed_token_holder() {
+    let (mut cluster, table, _) = remove_token_holder();
+    cluster.advance_time(5 * SECOND);
+    assert!(read_item(&mut cluster, &table, 1) == Ok(ClientResponse::Items([Some(create_item(0, 1))].into())));
+}
+
+/// The holder's token is still valid unless `delay` exceeds its lifetime.
 #[test]
 #[should_panic(expected = "stated limit 844")]
-fn test_removed_node_vouches_for_no_copy_of_a_trusted_disk() {
-    for (delay, message) in [(TOKEN_LIFETIME, "the control has failed"), (Duration::ZERO, "stated limit 844")] {
-        let (mut cluster, table, image) = remove_token_holder();
+fn test_cut_off_node_vouches_for_no_copy_of_a_trusted_disk() {
+    for (delay, message) in [(TOKEN_LIFETIME, "the control has failed"), (3 * SECOND, "stated limit 844")] {
+        let (mut cluster, table, image) = isolate_token_holder();
         trust_disk(&mut cluster, 1);
         cluster.advance_time(delay);
-        assert!(!serves_old_value_after_restore(&mut cluster, &table, &image), "{message}");
+        assert!(!serves_old_value_after_restore(&mut cluster, &table, &image, false), "{message}");
     }
 }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use coppicedb_protocol::{MonotonicTime, NodeId};
+use coppicedb_protocol::NodeId;
 use raft::INVALID_ID;
 
 use super::{Replica, Verdict};
@@ -45,7 +45,6 @@ pub(super) struct Rejoin {
     answered: BTreeSet<ReplicaId>,
     /// The addresses that were queried since the last tick.
     queried: BTreeSet<ReplicaId>,
-    started_at: MonotonicTime,
     elapsed_ticks: u32,
 }
 
@@ -58,7 +57,6 @@ impl Rejoin {
             vouching_nodes: BTreeSet::new(),
             answered: BTreeSet::new(),
             queried: BTreeSet::new(),
-            started_at: context.now,
             elapsed_ticks: 0,
         }
     }
@@ -315,14 +313,9 @@ impl Replica {
         }
         // Another replica on this node is a predecessor or successor of this one, and cannot run while this one exists.
         members.retain(|id| !rejoin.get_absent_ids().contains(id));
-        // A removed node that still runs could vouch for a copy of this disk. Without a quorum, the group needs a recovery.
-        let can_vouch = |id: ReplicaId| {
-            self.can_hold_unexpired_token(context, id, rejoin.started_at)
-                && !rejoin.answered.contains(&ReplicaId::from_node(id.get_node_id()))
-                && configuration.has_quorum(|voter_id| !context.cluster.is_removed(voter_id))
-        };
-        members.retain(|&id| id.get_node_id() != context.node_id && !rejoin.answered.contains(&id));
-        members.retain(|&id| !context.cluster.is_removed(id) || can_vouch(id));
+        members.retain(|&id| {
+            id.get_node_id() != context.node_id && !context.cluster.is_removed(id) && !rejoin.answered.contains(&id)
+        });
         members
     }
 

@@ -8,8 +8,9 @@
 //! Any copy must first rejoin, and so query the holder, which spends or discards the token. No quorum exists without
 //! the issuer and its holders, so these are still members unless one of them has seen another configuration.
 //!
-//! A rejoin skips a removed holder only once the token's lifetime has passed. From then on, the holder spends it only after
-//! a further update of the controller, which would show its removal.
+//! The exception is a holder that a rejoin skips, because it was removed or the disk was trusted without it. The token's
+//! lifetime bounds that case: afterwards, the holder spends it only after a further update of the controller, which would
+//! show its removal.
 
 use coppicedb_protocol::{LogIndex, MonotonicTime, NodeId};
 use raft::INVALID_ID;
@@ -25,9 +26,6 @@ const SHARED_TOKENS_FORMAT_VERSION: u32 = 10;
 
 /// With fewer voters, one holder suffices.
 const MIN_SHARING_VOTER_COUNT: usize = 5;
-
-/// An issuer waits this fraction of a token's lifetime longer, since its clock can run faster than the holder's.
-const CLOCK_DRIFT_DIVISOR: u32 = 20;
 
 /// A token at its issuer. It is stored.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -136,13 +134,6 @@ impl Replica {
     /// Returns the value that the queries of a rejoin present to `node_id`.
     pub(super) fn get_token_value(&self, node_id: NodeId) -> Option<u64> {
         self.resume_tokens.iter().find(|token| token.holder.get_node_id() == node_id).map(|token| token.value)
-    }
-
-    /// Returns whether `id` can still spend a token of this replica, for a rejoin that began at `started_at`.
-    pub(super) fn can_hold_unexpired_token(&self, context: &Context, id: ReplicaId, started_at: MonotonicTime) -> bool {
-        let lifetime = context.config.resume_token_lifetime;
-        self.resume_tokens.iter().any(|token| token.holder == id)
-            && context.now < started_at + lifetime + lifetime / CLOCK_DRIFT_DIVISOR
     }
 
     /// Returns whether the query with `nonce` spends the token of `sender`. Any other query of its node discards it.
