@@ -43,6 +43,19 @@ impl IndexAddress {
         self.poll_visibility(client, MAX_DELIVERY_POLL_COUNT, sequence).await
     }
 
+    /// Like [`Self::wait_for_delivery`], until `delivered` is recent by the root group's clock at the first poll.
+    pub(crate) async fn wait_for_recent_delivery(self, client: &impl FeedClient) -> Result<Watermarks, GroupError> {
+        let mut ticket = None;
+        for _ in 0..MAX_DELIVERY_POLL_COUNT {
+            if let Some(watermarks) = self.poll_once(client, &mut ticket, Timestamp::default()).await?
+                && ticket.is_some_and(|ticket| !watermarks.is_outdated_at(ticket))
+            {
+                return Ok(watermarks);
+            }
+        }
+        Err(GroupError::Expired)
+    }
+
     /// Also returns once `delivered` exceeds `max_delivered`.
     async fn poll_visibility(
         self,

@@ -208,11 +208,15 @@ impl<C: FeedClient> ShardReader<'_, C> {
         self.feed.get_end_sequence().is_some_and(|end| position >= StreamPosition::from_sequence_end(end))
     }
 
-    /// Returns watermarks above `outdated`, or `outdated` itself if the shard has nothing above them and `position`, and the
-    /// table can take no write.
-    async fn wait_for_watermarks(&self, position: StreamPosition, outdated: Watermarks) -> StreamResult<Watermarks> {
-        let address = IndexAddress { feed_id: self.feed.id, root_group_id: self.feed.source_group_id };
-        match address.wait_for_delivery(self.client, outdated.delivered).await {
+    /// Returns the watermarks of `wait`, or `outdated` if the shard has nothing above them and `position`, and the table
+    /// can take no write.
+    async fn wait_for_watermarks(
+        &self,
+        position: StreamPosition,
+        outdated: Watermarks,
+        wait: impl Future<Output = Result<Watermarks, GroupError>>,
+    ) -> StreamResult<Watermarks> {
+        match wait.await {
             Ok(watermarks) => Ok(watermarks),
             Err(GroupError::Expired) => Err(StreamError::Stalled),
             Err(GroupError::DiskFull) => {
@@ -281,7 +285,16 @@ impl<C: FeedClient> ShardReader<'_, C> {
                 return Ok(page);
             }
         }
-        self.scan_records(position, self.wait_for_watermarks(position, watermarks).await?, max_count, source).await
+        let address = IndexAddress { feed_id: self.feed.id, root_group_id: self.feed.source_group_id };
+        let wait = address.wait_for_delivery(self.client, watermarks.delivered);
+        let advanced = self.wait_for_watermarks(position, watermarks, wait).await?;
+        let page = self.scan_records(position, advanced, max_count, source).await?;
+        if advanced == watermarks || is_conclusive(&page) {
+            return Ok(page);
+        }
+        // The first advance after an outage can come from a round that began before it, and is then outdated too.
+        let wait = address.wait_for_recent_delivery(self.client);
+        self.scan_records(position, self.wait_for_watermarks(position, advanced, wait).await?, max_count, source).await
     }
 
     /// Returns the position of the shard's last record up to `through`, which can have expired, or 0 if there is none.

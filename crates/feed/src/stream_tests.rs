@@ -31,6 +31,10 @@ struct TestCluster {
     watermarks: Cell<Watermarks>,
     /// Those that the leader gets while a request waits.
     awaited_watermarks: Cell<Watermarks>,
+    /// These replace `awaited_watermarks` after one poll.
+    next_awaited_watermarks: Cell<Option<Watermarks>>,
+    /// The clock of the root group's leader, or `None` for one that no watermark reaches.
+    ticket: Cell<Option<Timestamp>>,
     is_disk_full: Cell<bool>,
     /// The root group refuses every request at once.
     is_root_unavailable: Cell<bool>,
@@ -199,7 +203,9 @@ impl TestCluster {
             FeedRequest::GetWatermarks { .. } => FeedResponse::Watermarks(self.watermarks.get()),
             FeedRequest::AwaitVisibility { .. } if self.is_disk_full.get() => return Err(GroupError::DiskFull),
             FeedRequest::AwaitVisibility { .. } => {
-                FeedResponse::Visibility { ticket: Timestamp(u64::MAX), watermarks: self.awaited_watermarks.get() }
+                let watermarks = self.awaited_watermarks.get();
+                self.awaited_watermarks.set(self.next_awaited_watermarks.take().unwrap_or(watermarks));
+                FeedResponse::Visibility { ticket: self.ticket.get().unwrap_or(Timestamp(u64::MAX)), watermarks }
             }
             FeedRequest::Store { key, value } => {
                 if items.get(&key).is_none_or(|item| FeedValue::from_item(item).version < value.version) {
@@ -335,6 +341,30 @@ fn test_outdated_watermarks_give_records_or_an_error_and_no_empty_page() {
     }
     cluster.awaited_watermarks.set(build_watermarks(30, false));
     assert_eq!(cluster.read_sequences(20), Ok(vec![30]), "a round completes during the request");
+}
+
+#[test]
+fn test_watermarks_that_advance_give_an_empty_page_only_once_they_are_recent() {
+    const SECOND_NS: u64 = 1_000_000_000;
+    let cluster = TestCluster::new(60);
+    cluster.add_record(10);
+    cluster.store_sample();
+    cluster.add_record(3 * SECOND_NS);
+    cluster.watermarks.set(build_watermarks(10, false));
+    cluster.ticket.set(Some(Timestamp(20 * SECOND_NS)));
+    // A round from the start of an outage completes first. Unlike `GetWatermarks`, a poll never resets `visible`.
+    cluster.awaited_watermarks.set(build_watermarks(SECOND_NS, true));
+    assert_eq!(cluster.read_sequences(10), Err(StreamError::Stalled));
+    cluster.next_awaited_watermarks.set(Some(build_watermarks(20 * SECOND_NS, true)));
+    assert_eq!(cluster.read_sequences(10), Ok(vec![3 * SECOND_NS]), "a later round completes during the request");
+    // A new stream or a new leader has no `visible` while an intent is pending.
+    for (delivered_seconds, expected) in [(14, Err(StreamError::Stalled)), (15, Ok(vec![])), (21, Ok(vec![]))] {
+        cluster.awaited_watermarks.set(build_watermarks(delivered_seconds * SECOND_NS, false));
+        assert_eq!(cluster.read_sequences(3 * SECOND_NS), expected, "delivered_seconds={delivered_seconds}");
+    }
+    cluster.change_feed(|feed| feed.end = Some(FeedBarrier { sequence: Some(Timestamp(4 * SECOND_NS)), ..feed.start }));
+    cluster.awaited_watermarks.set(build_watermarks(4 * SECOND_NS, false));
+    assert_eq!(cluster.read_sequences(3 * SECOND_NS), Ok(vec![]), "the shard ends");
 }
 
 #[test]

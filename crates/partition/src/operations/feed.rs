@@ -19,8 +19,6 @@ use coppicedb_protocol::{
     LeaderContext, Limit, MarkDetails, Overload, RequestId, TableBounds, TableState, Timestamp,
 };
 
-/// See [`coppicedb_protocol::Watermarks::is_recent`].
-const MAX_RECENT_LAG_NS: u64 = 5_000_000_000;
 /// The ranges of one [`FeedResponse::OwnedRanges`], which have at most about 1.5 MB of keys.
 const MAX_CONFIRMED_RANGE_COUNT: usize = 256;
 /// A backfill keeps this pace while clients' changes keep its queue above `max_fill_backlog_bytes`.
@@ -116,7 +114,7 @@ impl<'a> FeedExecutor<'a> {
             }
             FeedRequest::GetWatermarks { feed_id } => {
                 let mut watermarks = feeds.get_watermarks(*feed_id);
-                if context.clock.get_latest().0.saturating_sub(watermarks.delivered.0) > MAX_RECENT_LAG_NS {
+                if watermarks.is_outdated_at(context.clock.get_latest()) {
                     watermarks.visible = Timestamp::default();
                 }
                 FeedResponse::Watermarks(watermarks)

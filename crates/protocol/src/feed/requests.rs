@@ -11,6 +11,8 @@ pub const MAX_UNRESERVED_DELIVERY_BYTES: u64 = 2 << 20;
 pub const MAX_QUEUE_CHUNK_COUNT: usize = 4;
 /// The memory of a delivered value beside its key and its payload.
 const VALUE_OVERHEAD_BYTES: usize = 128;
+/// See [`Watermarks::is_recent`].
+const MAX_RECENT_LAG_NS: u64 = 5_000_000_000;
 
 /// How far a feed is complete. A stale value is safe, and a reader must get the value before it reads the feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,11 @@ impl Watermarks {
     /// Otherwise an earlier leader can have had far higher watermarks.
     pub fn is_recent(&self) -> bool {
         self.visible > Timestamp::default()
+    }
+
+    /// Returns whether `delivered` lags `leader_time`, a timestamp of the root group, by too much to be recent.
+    pub fn is_outdated_at(&self, leader_time: Timestamp) -> bool {
+        leader_time.0.saturating_sub(self.delivered.0) > MAX_RECENT_LAG_NS
     }
 
     /// Raises each watermark to that of `other`.
