@@ -37,7 +37,7 @@ If no running backup writes to the source, the time since its last point counts 
 **What remains.** A gap of the backup adds no age, so a token can outlive its ten minutes by that gap, as it does by an outage (284). The histories that release 0.2.0 has replaced are not recorded, and count as another cluster's.
 A token that a recovery has lost stays lost if its group was retired since, or if an outage after the backup's stop has used up its lifetime. Those are writes that the recovery lacks.
 
-The wall clock of this fix omitted live tokens, so [bug 905](7905-restore-omits-live-tokens.md) has replaced the rule.
+The wall clock of this fix omitted live tokens, so [bug 905](7905-restore-omits-live-tokens.md) has replaced the rule. [Bug 935](7935-restore-omits-renewed-tokens.md) has then removed that age altogether, which makes the test below an expected failure again.
 
 **Tests.** `test_restore_of_one_table_revives_no_token_from_before_a_recovery` was the expected failure. The two tests after it cover a restart of the backup, and a long outage.
 

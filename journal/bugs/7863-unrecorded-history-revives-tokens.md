@@ -12,4 +12,4 @@
 
 **Test.** `test_restore_of_one_table_loads_only_the_unexpired_tokens_of_an_unrecorded_history`.
 
-**Replaced.** A recovery also leaves an unlisted history, whose live tokens this fix omitted. Since [bug 905](7905-restore-omits-live-tokens.md), only archived seconds count as the age.
+**Replaced.** A recovery also leaves an unlisted history, whose live tokens this fix omitted. Since [bug 905](7905-restore-omits-live-tokens.md), only archived seconds counted as the age. Since [bug 935](7935-restore-omits-renewed-tokens.md) none do, so the symptom is back as part of known issue 905, and the test is an expected failure.

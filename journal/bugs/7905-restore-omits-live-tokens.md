@@ -28,3 +28,5 @@ A stall of the destination or a partition of the coordinator extends the restore
 The half of `test_restore_of_one_table_revives_no_token_from_before_a_recovery` that stops the backup contradicts the first of them. It is unchanged, but is now the expected failure `test_restore_of_one_table_revives_no_token_that_expired_while_the_backup_was_stopped`.
 So is the half of `test_token_of_a_group_whose_clock_lagged_keeps_its_lifetime` that let a token age during a partition, as `test_partition_does_not_extend_the_lifetime_of_an_earlier_token`. The ordinary test requires that expiry 120 s later.
 `start_restore_without_tokens` restarted the cluster once the names were reserved, which can precede the job's record of that. Two more reads in the plan of a restore exposed it, and it now waits for the record.
+
+**Replaced in part.** The age that later points added ignored the renewals that a rollback or a recovery had lost. Since [bug 935](7935-restore-omits-renewed-tokens.md), they add none, and the check of gaps in the log is back.

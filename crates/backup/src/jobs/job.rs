@@ -327,12 +327,11 @@ async fn complete_job(host: &impl Host, state: &mut StoredState<Job>, kind: &Job
     // A token stands for the tables of the original names.
     let token_result = match kind {
         JobKind::Restore { point, table_suffix, scope, .. } if table_suffix.is_empty() => {
-            let age = if scope.has_all_tables() { Duration::ZERO } else { point.measure_token_age(host).await? };
+            let needs_tokens = scope.has_all_tables() || !point.has_cluster_kept_tokens(host).await?;
             let load_tokens = async |progress: &Progress| {
-                retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase, age).await)
-                    .await
+                retry_token_load(host, progress, async |phase| point.restore_tokens(host, progress, phase).await).await
             };
-            if age < TOKEN_LIFETIME { track_progress(host, state, load_tokens).await? } else { Ok(()) }
+            if needs_tokens { track_progress(host, state, load_tokens).await? } else { Ok(()) }
         }
         JobKind::Salvage(staged) => {
             let load_tokens = async |progress: &Progress| {

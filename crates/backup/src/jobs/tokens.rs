@@ -6,10 +6,13 @@
 //!
 //! Invariant: a token ages only by time that the archive proves to be served, never by a wall clock. A token that is loaded
 //! too long refuses its reuse, but one that is omitted lets a transaction apply twice.
+//!
+//! Invariant: the time after the restored point adds no age. A rollback or a recovery that loses a token also loses its
+//! renewals, so it can be unexpired however long the cluster has served since.
 
 use crate::archiving::backup_state::{Backup, load_backup};
-use crate::archiving::history::format_cluster_name;
 use crate::archiving::own_histories::OwnHistories;
+use crate::archiving::rounds::mark_log;
 use crate::archiving::token_scan::SCANNED_SEGMENT_KIND;
 use crate::cluster::fanout::stagger_call;
 use crate::cluster::requests::{call_group, create_response_error, list_data_groups};
@@ -19,13 +22,12 @@ use crate::jobs::histories::parse_history_id;
 use crate::jobs::job::Progress;
 use crate::jobs::loading::{send_in_chunks, send_load};
 use crate::jobs::replay::ArchivedPoint;
-use crate::jobs::selection::list_manifest_seconds;
 use crate::jobs::task::JobTask;
 use crate::{Archive, BackupError, Host, Result};
 use coppicedb_model::{POSITION_BYTES, TableId};
 use coppicedb_protocol::{
     ArchiveRequest, ArchiveResponse, ArchivedToken, ChangeRecord, GroupCommand, GroupId, GroupRequest, GroupResponse,
-    RecoveryProgress, TOKEN_LIFETIME, Timestamp, decode, iterate_stored,
+    LogPosition, RecoveryProgress, TOKEN_LIFETIME, Timestamp, decode, iterate_stored,
 };
 use futures_util::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -35,8 +37,6 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 const MAX_RESERVE_TOKEN_COUNT: usize = 20_000;
 /// The time between the points of consecutive seconds.
 const POINT_INTERVAL: Duration = Duration::from_secs(1);
-/// A token that a point has can be logged and renewed up to its manifest, so its age counts from this much later.
-const MAX_TOKEN_RECORD_DELAY: Duration = Duration::from_secs(30);
 /// The age that the points of one manifest add at most. A manifest proves that every group has answered its round, but it
 /// also has the points of the seconds before that round in which a group had no leader.
 const MAX_MANIFEST_AGE: Duration = Duration::from_secs(10);
@@ -155,77 +155,48 @@ impl RestoreTokensTask {
     }
 }
 
-/// Returns whether any of `group_ids` has ever been recovered from one replica.
-async fn has_recovered_group(host: &impl Host, group_ids: &[GroupId]) -> Result<bool> {
-    let is_recovered = async |group_id| {
-        let request = GroupRequest::Command(GroupCommand::ReadRecovery);
-        let Some(GroupResponse::Internal(payload)) = call_group(host, Some(group_id), request).await? else {
-            return Err(create_response_error());
-        };
-        let progress: RecoveryProgress = decode(&payload).map_err(|_| create_response_error())?;
-        Ok(progress != RecoveryProgress::Absent)
+/// Returns whether the group can have been recovered from one replica since its log was at `position`.
+async fn can_have_lost_writes(
+    host: &impl Host,
+    backup: &Backup,
+    group_id: GroupId,
+    position: Option<&LogPosition>,
+) -> Result<bool> {
+    let request = GroupRequest::Command(GroupCommand::ReadRecovery);
+    let Some(GroupResponse::Internal(payload)) = call_group(host, Some(group_id), request).await? else {
+        return Err(create_response_error());
     };
-    let calls = group_ids.iter().enumerate().map(|(index, &id)| stagger_call(host, index, is_recovered(id)));
-    Ok(try_join_all(calls).await?.contains(&true))
+    if decode::<RecoveryProgress>(&payload).map_err(|_| create_response_error())? == RecoveryProgress::Absent {
+        return Ok(false);
+    }
+    // A recovery has no time, but it leaves a gap in the log of a running backup.
+    let is_logging = |position: &&LogPosition| position.epoch == backup.epoch && backup.is_running(&host.get_map());
+    let Some(position) = position.filter(is_logging) else { return Ok(true) };
+    Ok(mark_log(host, backup.epoch, group_id, None).await?.end.gap_count != position.gap_count)
 }
 
 impl ArchivedPoint {
-    /// Returns the age that the tokens of the point are proven to have gained in this cluster, or [`TOKEN_LIFETIME`] if it
-    /// still has all unexpired ones. To load an expired one would refuse another table's transaction that reuses it.
-    pub(crate) async fn measure_token_age(&self, host: &impl Host) -> Result<Duration> {
-        let is_own_point = parse_history_id(&self.manifest_name).contains(&format_cluster_name(host));
-        let Some(backup) = load_backup(host).await?.filter(|_| is_own_point) else { return Ok(Duration::ZERO) };
-        if self.has_cluster_kept_tokens(host, &backup).await? {
-            return Ok(TOKEN_LIFETIME);
-        }
-        Ok(self.measure_later_time(host).await?.saturating_sub(MAX_TOKEN_RECORD_DELAY))
-    }
-
-    /// Returns whether the cluster's state has passed through the point, and no group can have been recovered since.
-    async fn has_cluster_kept_tokens(&self, host: &impl Host, backup: &Backup) -> Result<bool> {
-        let histories = OwnHistories::load(host, backup).await?;
+    /// Returns whether this cluster still has all unexpired tokens of the point: its state has passed through the point, and
+    /// no group can have been recovered since. To load an expired one would refuse another table's transaction that reuses it.
+    pub(crate) async fn has_cluster_kept_tokens(&self, host: &impl Host) -> Result<bool> {
+        let Some(backup) = load_backup(host).await? else { return Ok(false) };
+        let histories = OwnHistories::load(host, &backup).await?;
         if !histories.has_point(parse_history_id(&self.manifest_name), self.point.timestamp) {
             return Ok(false);
         }
         let manifest = Manifest::read_object(&host.open_archive(&self.source)?, &self.manifest_name).await?;
         let group_ids = list_data_groups(&host.get_map());
-        // A recovery has no time, and a retired group no longer reports its own.
-        Ok(manifest.positions.keys().all(|id| group_ids.contains(id)) && !has_recovered_group(host, &group_ids).await?)
+        let calls = group_ids.iter().enumerate().map(|(index, &id)| {
+            stagger_call(host, index, can_have_lost_writes(host, &backup, id, manifest.positions.get(&id)))
+        });
+        // A retired group no longer reports its recovery.
+        Ok(manifest.positions.keys().all(|id| group_ids.contains(id)) && !try_join_all(calls).await?.contains(&true))
     }
 
-    /// Returns the time that the source's later points prove to be served. It stops counting once every token has expired.
-    async fn measure_later_time(&self, host: &impl Host) -> Result<Duration> {
-        let archive = host.open_archive(&self.source)?;
-        let (mut age, mut latest_point) = (Duration::ZERO, self.point);
-        for name in list_manifest_seconds(&archive).await?.split_off(&self.manifest_name).into_keys() {
-            let manifest = match Manifest::read_object(&archive, &name).await {
-                // A damaged manifest is not one that the restore needs, and only adds no age.
-                Err(BackupError::Permanent(_)) => continue,
-                result => result?,
-            };
-            let max_age = age + MAX_MANIFEST_AGE;
-            for point in manifest.points {
-                if point.timestamp > latest_point.timestamp {
-                    age = max_age.min(age + measure_point_distance(std::mem::replace(&mut latest_point, point), point));
-                }
-            }
-            if age >= TOKEN_LIFETIME + MAX_TOKEN_RECORD_DELAY {
-                break;
-            }
-        }
-        Ok(age)
-    }
-
-    /// Loads the tokens that were unexpired `age` after this point.
-    pub(crate) async fn restore_tokens(
-        &self,
-        host: &impl Host,
-        progress: &Progress,
-        phase: &str,
-        age: Duration,
-    ) -> Result<()> {
+    /// Loads the tokens that were unexpired at this point.
+    pub(crate) async fn restore_tokens(&self, host: &impl Host, progress: &Progress, phase: &str) -> Result<()> {
         let timestamp = self.point.timestamp;
-        let mut ages = PointAges(vec![(self.point, age)]);
+        let mut ages = PointAges(vec![(self.point, Duration::ZERO)]);
         let (mut segments, mut ordered_timestamps) = (Vec::new(), BTreeSet::new());
         let (mut later_sequence, mut log_bound) = (Timestamp(u64::MAX), Timestamp(u64::MAX));
         let find_min_sequence = |manifest: &ChainLink| {
