@@ -9,3 +9,5 @@
 The first guesses were wrong: there were only 29 refusals for overload, and the budget held no response.
 
 **Test.** There is none. The failure depends on the seed's draws: with later commits it has fewer restores, and passes. The pacing was not changed, and neither was the timeout.
+
+**Seen again** with seed 1651 at commit 55f5899a. Its five restores had the same numbers of tables, a change log of 20 KB and a write buffer of 76 KB. The last had finished 74 of its 83 tasks, and the four before it were verified.
