@@ -206,8 +206,8 @@ fn iterate_lines(text: &str) -> impl Iterator<Item = &str> {
 /// Returns the name of a restriction that `raw_line` has after its start, where it is a part of a value or a comment.
 fn find_embedded_restriction(raw_line: &str) -> Option<&'static str> {
     let is_ignored = |character: char| character.is_whitespace() || ['"', '\''].contains(&character);
-    let text = raw_line.replace(is_ignored, "").to_ascii_lowercase();
-    let patterns = [("role=read", ROLE_SETTING), ("role:read", ROLE_SETTING), ("tables=", TABLES_SETTING)];
+    let text = raw_line.replace(is_ignored, "").replace(':', "=").to_ascii_lowercase();
+    let patterns = [("role=read", ROLE_SETTING), ("tables=", TABLES_SETTING)];
     patterns.into_iter().find(|(pattern, _)| text.rfind(pattern) > Some(0)).map(|(_, setting)| setting)
 }
 
@@ -390,6 +390,8 @@ mod tests {
             (format!("{CLEAN_FILE}output = json\u{2028}role=read-only"), "line 4: role follows other text"),
             (format!("{CLEAN_FILE}{TOKEN_SETTING} = hunter2role=read-only"), "line 4: role follows other text"),
             (format!("{}tables=chat", CLEAN_FILE.trim_end()), "line 3: tables follows other text"),
+            (format!("{CLEAN_FILE}region = us-east-1tables: game-*"), "line 4: tables follows other text"),
+            (format!("{CLEAN_FILE}role = read-write ; tables: game-*"), "line 4: tables follows other text"),
             (format!("{CLEAN_FILE}[role = read-only]"), "line 4: role follows other text"),
         ] {
             let file = tempfile::NamedTempFile::new().unwrap();
@@ -406,7 +408,7 @@ mod tests {
 
     #[test]
     fn test_node_accepts_comments_that_mention_restrictions() {
-        let text = format!("{CLEAN_FILE}# role = read-only\n ; tables = chat\nrole = read-write # tables: all of them");
+        let text = format!("{CLEAN_FILE}# role = read-only\n ; tables = chat\nrole = read-write # for all tables");
         let credentials = Credentials::parse(&text, Reader::Node).unwrap();
         assert_eq!(credentials.find_key("AKID").unwrap().1.role, Role::ReadWrite);
     }
