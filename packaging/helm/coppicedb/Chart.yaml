@@ -2,5 +2,5 @@ apiVersion: v2
 name: coppicedb
 description: A replicated key-value database that speaks DynamoDB's protocol
 type: application
-version: 0.2.0
-appVersion: 0.2.0
+version: 0.3.0
+appVersion: 0.3.0
