@@ -383,6 +383,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1230](decisions/1230-windows-for-hot-items.md) Windows for hot items
 - [1202](decisions/1202-cost-of-the-limits.md) What the limits on memory and load cost
 - [1350](decisions/1350-three-terabytes-after-the-fixes.md) Three terabytes after the fixes
+- [1390](decisions/1390-review-of-relaxed-checks.md) 1390: A review of checks that were relaxed after release 0.2.0
 
 ## Bugs
 
@@ -845,3 +846,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [908](bugs/7908-restore-after-a-rollback-gives-the-undone-state.md) A default restore gave the undone state of a rollback without a warning
 - [909](bugs/7909-restore-drops-the-warm-throughput-of-an-index.md) A restore dropped an index's own warm throughput
 - [910](bugs/7910-restarts-between-two-outages-leave-a-gap.md) Restarts between two outages make the served seconds a gap of the backup
+- [915](bugs/7915-isolated-set-hides-a-rollback.md) A node whose peers had no other group did not notice a rollback
+- [916](bugs/7916-retired-shard-hides-a-rollback.md) A shard that was retired after the snapshots counted as a current voter
+- [925](bugs/7925-rejoin-waits-for-a-removed-holder.md) A rejoin waited 10.5 minutes for a removed node
+- [926](bugs/7926-remedy-for-an-omitted-node-is-refused.md) Of three nodes, an omitted one is refused on its correct snapshot
