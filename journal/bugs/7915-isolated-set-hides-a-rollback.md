@@ -32,3 +32,5 @@ These were reasoned from the code, and not built.
 **Tests,** in `crates/node/tests/cluster/incomplete_rollbacks.rs`. `test_omitted_node_whose_peers_have_no_other_group_notices_the_rollback` and `test_rollback_of_only_an_isolated_set_serves_no_old_value` fail without the fix, and
 `test_two_old_disks_of_an_isolated_set_are_repaired` is the ordinary case. On 55ccdd2c, the seed passes with this change alone. Its messages also change the rest of that run, so the directed tests are the evidence.
 None of 500 new clusters of the test harness had such sets, but the replacement of one machine gave them in 3 of 36 tries.
+
+**What remains.** The independent test of this fix found that only the waiting set's nodes report the distant peer that it awaits. Through the others, `status` names the set's current node, which is up. That has no test.

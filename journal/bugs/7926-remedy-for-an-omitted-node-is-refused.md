@@ -18,3 +18,5 @@ The two cases differ only in the stamp that the refused run's has replaced, whic
 
 **Tests,** in `crates/node/tests/cluster/incomplete_rollbacks.rs`. `test_refused_node_completes_the_rollback_with_its_snapshot_and_the_name` is expected to fail, and its control has four nodes.
 `test_refused_node_of_three_completes_the_rollback_with_its_snapshot_and_no_name` checks the remedy.
+
+**It is not limited to three nodes.** The independent test of [bug 915](7915-isolated-set-hides-a-rollback.md) showed it on six, whose groups formed two sets of three. The remedy works there too, so the guide now gives it for every size.
