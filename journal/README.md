@@ -850,4 +850,6 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [916](bugs/7916-retired-shard-hides-a-rollback.md) A shard that was retired after the snapshots counted as a current voter
 - [925](bugs/7925-rejoin-waits-for-a-removed-holder.md) A rejoin waited 10.5 minutes for a removed node
 - [926](bugs/7926-remedy-for-an-omitted-node-is-refused.md) Of three nodes, an omitted one is refused on its correct snapshot
+- [935](bugs/7935-restore-omits-renewed-tokens.md) `restore --table` omitted a token whose renewals were lost
+- [936](bugs/7936-empty-page-at-the-end-of-an-outage.md) An empty page at the end of an outage hid old records
 - [937](bugs/7937-base-scans-exceed-the-phase-of-restores.md) The base scans of one seed exceeded the phase of its restores
