@@ -78,11 +78,21 @@ impl Leadership {
         let promote_learner = |&id: &ReplicaId| {
             let surplus_ids = current.voters.iter().copied().filter(|&voter_id| is_surplus(voter_id));
             let measure_distance = |voter_id| context.cluster.measure_distance([id, voter_id]);
-            let nearest_voter = surplus_ids.min_by_key(|&voter_id| measure_distance(voter_id));
-            // With an even number of voters, an exchange has larger quorums, so it is the second choice.
-            let is_odd = current.voters.len() % 2 == 1;
-            let choices = if is_odd { [nearest_voter, None] } else { [None, nearest_voter] };
+            let nearest_voter = surplus_ids.clone().min_by_key(|&voter_id| measure_distance(voter_id));
             let promote = |replaced_voter| current.clone().promote_learner(id, replaced_voter);
+            // A further voter can give a fault tolerance that the removal of any surplus voter would lose again.
+            let has_no_safe_removal = || {
+                let grown = promote(None);
+                let is_safe = |voter_id| {
+                    context.cluster.keeps_fault_tolerance(&grown, &grown.clone().remove_member(voter_id), is_lost)
+                };
+                current.voters.len() > placement.len().max(2)
+                    && current.voters.iter().all(|&voter_id| self.is_live(core, voter_id))
+                    && !surplus_ids.clone().any(is_safe)
+            };
+            // Otherwise an exchange is the second choice with an even number of voters, since it has larger quorums.
+            let prefers_exchange = current.voters.len() % 2 == 1 || has_no_safe_removal();
+            let choices = if prefers_exchange { [nearest_voter, None] } else { [None, nearest_voter] };
             // A running exchange ends first, and its result decides.
             choices
                 .into_iter()

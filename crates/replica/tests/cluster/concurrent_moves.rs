@@ -263,3 +263,18 @@ fn test_exchange_ends_if_the_placement_gets_both_of_its_ends() {
     assert!(has_voters(&cluster, &[0, 4, 1]));
     cluster.verify_groups();
 }
+
+/// Five voters on three machines survive the loss of any machine, and no four of them do.
+#[test]
+fn test_group_with_two_voters_on_each_of_two_machines_keeps_the_fault_tolerance_that_it_gains() {
+    let mut cluster = create_cluster();
+    cluster.set_placement(GROUP, vec![0, 3, 1, 4]);
+    cluster.wait_for_convergence();
+    cluster.set_placement(GROUP, vec![0, 1, 2]);
+    cluster.wait_until(|cluster| {
+        let status = cluster.get_status(0, GROUP).unwrap();
+        assert!(status.voters.len() < 5 || status.exchanged_voters.is_some(), "status={status:?}");
+        cluster.is_converged()
+    });
+    cluster.verify_groups();
+}
