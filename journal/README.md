@@ -384,6 +384,7 @@ the commit at which it was written, and a later one on the same subject can repl
 - [1202](decisions/1202-cost-of-the-limits.md) What the limits on memory and load cost
 - [1350](decisions/1350-three-terabytes-after-the-fixes.md) Three terabytes after the fixes
 - [1390](decisions/1390-review-of-relaxed-checks.md) 1390: A review of checks that were relaxed after release 0.2.0
+- [1400](decisions/1400-the-last-checks-of-release-0-3-0.md) The last checks of release 0.3.0
 
 ## Bugs
 
@@ -837,6 +838,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [890](bugs/7890-gateways-share-a-hot-item-unevenly.md) One gateway refused the transactions of a hot item that the others served quickly
 - [895](bugs/7895-status-trusts-a-half-open-connection.md) `status` reported running nodes as down after a partition
 - [896](bugs/7896-exchange-never-ends.md) An exchange of voters never ended
+- [897](bugs/7897-fifth-voter-has-no-safe-removal.md) A fifth voter left no safe way back to three
 - [900](bugs/7900-local-index-fetches-after-large-items.md) A Query of a local index failed after large items
 - [901](bugs/7901-first-records-out-of-commit-order.md) The first records of a new stream were out of commit order
 - [902](bugs/7902-healthy-shard-withholds-records.md) A healthy shard withheld its earlier records
