@@ -839,6 +839,7 @@ Each has its finder, its cause, its fix or the reason for none, and its test. Th
 - [895](bugs/7895-status-trusts-a-half-open-connection.md) `status` reported running nodes as down after a partition
 - [896](bugs/7896-exchange-never-ends.md) An exchange of voters never ended
 - [897](bugs/7897-fifth-voter-has-no-safe-removal.md) A fifth voter left no safe way back to three
+- [898](bugs/7898-recovery-omits-an-inherited-transaction.md) The report of `recover-group` omitted a transaction that it lost
 - [900](bugs/7900-local-index-fetches-after-large-items.md) A Query of a local index failed after large items
 - [901](bugs/7901-first-records-out-of-commit-order.md) The first records of a new stream were out of commit order
 - [902](bugs/7902-healthy-shard-withholds-records.md) A healthy shard withheld its earlier records

@@ -1,6 +1,6 @@
 # The last checks of release 0.3.0
 
-Only the fix of [bug 897](../bugs/7897-fifth-voter-has-no-safe-removal.md) changed the program after these checks.
+Only the fixes of [bug 897](../bugs/7897-fifth-voter-has-no-safe-removal.md) and bug 898 changed the program after these checks.
 
 ## What all fixes since 0.2.0 cost the main job
 
@@ -19,12 +19,13 @@ The fixes and the speed changes together cost nothing that these runs show. They
 
 ## The simulator
 
-20,000 new seeds ran, from all ranges: 9,500 on 55ccdd2c, and the rest on three later commits, of which 1,000 on the last. Four failed.
+20,000 new seeds ran, from all ranges: 9,500 on 55ccdd2c, and the rest on three later commits, of which 1,000 on the last. Five failed.
 
 | Seed | Cause |
 | --- | --- |
 | 1500040738, 1500040923 | Wrong answers after an incomplete rollback; bugs 915 and 916, both fixed |
 | 803511 | [An exchange of voters never ended](../bugs/7896-exchange-never-ends.md); fixed |
+| 2000041339 | [The report of a recovery omitted a lost transaction](../bugs/7898-recovery-omits-an-inherited-transaction.md); fixed |
 | 807660 | [The phase's timeout ignores the seed's tiny migration rate](../bugs/7937-base-scans-exceed-the-phase-of-restores.md) |
 
 Each change of the nodes also makes the 2,000 committed seeds new ones. Two such runs found bug 897, and [571](../bugs/7571-five-restores-exceed-their-phase.md) again.

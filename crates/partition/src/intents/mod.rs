@@ -51,6 +51,11 @@ pub(crate) struct Intent {
 }
 
 impl Intent {
+    /// Returns whether another leader executed the prepare, so that the intent can be older than its measured age.
+    pub(crate) fn is_inherited(&self, store: &dyn GroupStore) -> bool {
+        self.is_imported || self.slot.0 != store.get_term()
+    }
+
     fn save(&mut self, store: &mut dyn GroupStore, log: &mut IntentLog) {
         let pin = log.save_intent(store, self.slot, &self.record, self.prepared_at);
         log.release_pin(std::mem::replace(&mut self.pin, pin));

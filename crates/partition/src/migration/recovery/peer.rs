@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// A younger intent of a serving group was prepared after the settling group had lost its quorum.
+/// A younger intent that a serving group's leader has prepared itself was prepared after the settling group had lost its quorum.
 const MIN_REPORTED_INTENT_AGE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,6 +62,7 @@ impl Group {
         let mut transactions = PendingTransactions::new();
         for intent in self.intents.iter() {
             if self.is_settling
+                || intent.is_inherited(context.store)
                 || self.intents.get_clock().measure_age(intent.prepared_at, context.now) >= MIN_REPORTED_INTENT_AGE
             {
                 let keys = transactions.entry(intent.record.attempt).or_default();
